@@ -23,11 +23,12 @@ None was timed. They were compared by what they leave open.
 - It applies only if a purge has removed dictionary segments since the file was sanitized, or if a reload replaces a file with withdrawals. `has_kept_fields` and
   `has_purged_fields` pass the condition on, but only while some field has no other reason, so most files leave this state at their next version.
 - Such a purge gives the dictionary a new version, so that a running relabel starts over.
-- A `release` sanitizes only a file that was never released. Any other keeps its blocks and withdrawals, and the catalog starts a search for later labels. After a restore it therefore writes no block.
+- A `release` sanitizes only a file that was never released, or that precedes the upgrade. Any other keeps its blocks and withdrawals, and the catalog starts a search for later labels. After a restore it therefore writes no block.
 
 ## What it leaves
 
 - A new file, an edited note, or a file that is deleted and ingested again is matched only against what is still labeled. No design can do more once the hashes are erased.
 - For a file that precedes a purge, an allowed word releases only the fields that are just that word, and another table's corrected policy releases none.
 - A reload that is sanitized against a label before any search has withdrawn the column still differs from the pool's copy in that field alone, as a relabel does.
+- A reload of a file that precedes a purge makes its withdrawn columns permanent too, until the file is deleted and ingested again.
 - The keys take 32 to 64 bytes for each kept field of one file, on the heap of the process that reads it.

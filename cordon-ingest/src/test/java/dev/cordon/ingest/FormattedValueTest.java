@@ -159,6 +159,20 @@ class FormattedValueTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1980-02-25 | room 4, 12, 1980/2/25
+            1997-10-18 | bed 12, Oct 18 97
+            1944-08-15 | room 12 - Aug 15 44
+            1973-09-15 | bed 12 Sep 15 73
+            1995-04-19 | 3/4 1995/4/19
+            1935-10-15 | born 1935 Oct 15 09:30 wt 3400 g, well
+            """)
+    void dateMatchesBesideNumbersThatFormAnother(String date, String note) throws IOException {
+        assertThat(Blocks.sanitize(POLICY, "id,value,reference,note\nAA," + date + ",x," + quote(note) + "\n"))
+                .containsExactly("#|#|x|#");
+    }
+
     @Test
     void timestampMatchesInEveryFormat() throws IOException {
         ZonedDateTime time = ZonedDateTime.of(2026, 3, 16, 21, 32, 17, 0, ZONE);

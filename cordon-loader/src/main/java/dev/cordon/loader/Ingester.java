@@ -295,9 +295,16 @@ public final class Ingester implements AutoCloseable {
     private List<FileEntry> refreshFiles(List<FileEntry> files, boolean release, boolean isRelabel) throws IOException {
         return runRounds(Duration.ZERO, statePaths -> {
             String version = DictionaryPaths.computeVersion(statePaths);
+            // An upgrade checks no held file against its new rules.
+            long upgradeVersion = KeptVersions.readVersion(catalog, DictionaryPaths.COMPLETE);
             List<ScannedFile> outdated = new ArrayList<>();
             for (FileEntry file : files) {
-                if (!file.getTable().getDictionaryVersion().equals(version) && (!release || file.getIsUnsent())) {
+                if (!file.getTable().getDictionaryVersion().equals(version)
+                        && (!release
+                                || file.getIsUnsent()
+                                || DictionaryPaths.parseFileVersion(
+                                                file.getTable().getDictionaryVersion())
+                                        < upgradeVersion)) {
                     Source source = Source.openStoredFile(storage, file, null);
                     TypedOriginals.verifyStoredFile(storage, file, source.policy());
                     outdated.add(new ScannedFile(source, file.getContentHash(), null));

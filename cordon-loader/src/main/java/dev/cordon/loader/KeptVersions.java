@@ -17,7 +17,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * The versions that a round replaces, and whose withheld fields stay withheld. A purge may have taken their cause from the
@@ -29,7 +28,11 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
     static KeptVersions selectVersions(
             StorageClient storage, Collection<FileEntry> replaced, List<String> statePaths, boolean isRelabel)
             throws IOException {
-        long purgeVersion = replaced.isEmpty() ? 0 : readPurgeVersion(storage.catalog());
+        CatalogClient catalog = storage.catalog();
+        boolean hasPurged = !replaced.isEmpty() && catalog.getPurgeState().getPurgeCount() > 0;
+        long recordedVersion = replaced.isEmpty() ? 0 : readVersion(catalog, DictionaryPaths.LAST_PURGE);
+        // The purges of an earlier release have left no marker, and preceded the dictionary's upgrade.
+        long purgeVersion = Math.max(recordedVersion, hasPurged ? readVersion(catalog, DictionaryPaths.COMPLETE) : 0);
         Map<String, FileEntry> filesByPath = new HashMap<>();
         for (FileEntry file : replaced) {
             boolean precedesPurge = file.getTable().getHasPurgedFields()
@@ -39,24 +42,18 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
                     || (!isRelabel && (file.getTable().getHasKeptFields() || file.getWithdrawnIdsCount() > 0))) {
                 FileEntry.Builder kept = file.toBuilder();
                 kept.getTableBuilder().setHasPurgedFields(precedesPurge);
-                boolean returnsColumns = isRelabel && file.getFirstWithdrawalVersion() >= purgeVersion;
-                filesByPath.put(file.getPath(), (returnsColumns ? kept.clearWithdrawnIds() : kept).build());
+                boolean returnsColumns = isRelabel && file.getFirstWithdrawalVersion() >= recordedVersion;
+                filesByPath.put(file.getPath(), (returnsColumns ? kept.clearRemaindersByWithdrawnId() : kept).build());
             }
         }
         return new KeptVersions(storage.blobs(), filesByPath, DictionaryPaths.listAllowedWords(statePaths));
     }
 
-    /** The purges of an earlier release have left no marker, and preceded the dictionary's upgrade. */
-    private static long readPurgeVersion(CatalogClient catalog) throws IOException {
-        return catalog.getPurgeState().getPurgeCount() == 0
-                ? 0
-                : catalog
-                        .findFiles(List.of(DictionaryPaths.LAST_PURGE, DictionaryPaths.COMPLETE), false)
-                        .values()
-                        .stream()
-                        .mapToLong(FileEntry::getVersion)
-                        .max()
-                        .orElse(0);
+    /** Zero if {@code path} does not exist. */
+    static long readVersion(CatalogClient catalog, String path) throws IOException {
+        return catalog.findFiles(List.of(path), false)
+                .getOrDefault(path, FileEntry.getDefaultInstance())
+                .getVersion();
     }
 
     FileEntry getVersion(String path) {
@@ -90,12 +87,9 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
         }
     }
 
+    /** A block that is withdrawn whole, as by an upgrade, names no column that showed a label. */
     private static List<Integer> listWithdrawnColumns(FileEntry file, Block block) {
-        if (!file.getWithdrawnIdsList().contains(block.getSanitizedId())) {
-            return List.of();
-        }
-        return file.getRemaindersByWithdrawnIdMap().get(block.getSanitizedId()) instanceof BlockRemainder remainder
-                ? remainder.getWithdrawnColumnsList()
-                : IntStream.range(0, file.getTable().getColumnsCount()).boxed().toList();
+        return file.getRemaindersByWithdrawnIdOrDefault(block.getSanitizedId(), BlockRemainder.getDefaultInstance())
+                .getWithdrawnColumnsList();
     }
 }

@@ -36,7 +36,8 @@ class OpenBugTest {
     @MethodSource("listBugNames")
     void bugStillShows(String name, @TempDir Path directory) throws Exception {
         assumeTrue(
-                "all".equals(System.getProperty("cordon.openBugs")) || !Files.exists(SCRIPTS.resolve(name + "/on-request")),
+                "all".equals(System.getProperty("cordon.openBugs"))
+                        || !Files.exists(SCRIPTS.resolve(name + "/on-request")),
                 "It runs only with -Dcordon.openBugs=all");
         Path log = directory.resolve("log");
         Process script = new ProcessBuilder(

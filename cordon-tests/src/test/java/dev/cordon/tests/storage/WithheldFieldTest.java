@@ -12,6 +12,8 @@ import dev.cordon.loader.Source;
 import dev.cordon.loader.typed.FileInput;
 import dev.cordon.loader.typed.TypedTableStream;
 import dev.cordon.protocol.catalog.ChangeDictionary;
+import dev.cordon.protocol.catalog.ExistingFileRule;
+import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.files.BlockRemainder;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DictionaryPaths;
@@ -223,6 +225,36 @@ class WithheldFieldTest {
 
         assertThatThrownBy(() -> ingest(createUnionSource("/other-unions/a", branches, directory), false))
                 .hasMessageContaining("members of 'result' by position");
+    }
+
+    @Test
+    void aReleaseSanitizesAFileThatWasHeldAtTheUpgrade() throws IOException {
+        ingest("/upgraded/notes", NOTES, formatNotes(1, "routine visit", "called Ulla Upgraded"));
+        cluster.catalog.setHeld("/upgraded/notes", true);
+        cluster.catalog.publishFiles(
+                List.of(FileEntry.newBuilder().setPath(DictionaryPaths.COMPLETE).build()),
+                ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
+        ingest("/upgraded/names", NAMES, "name,ward\nUlla Upgraded,x\n");
+
+        ingester.releaseFiles("/upgraded/notes");
+
+        assertThat(listWithheldRows("/upgraded/notes")).containsExactly(1);
+    }
+
+    @Test
+    void aRelabelAfterAPurgeReturnsABlockThatWasWithdrawnWhole() throws IOException {
+        ingest("/whole/names", NAMES, "name,ward\nWanda Whole,x\n");
+        ingest("/whole/notes", NOTES, formatNotes(1, "routine visit", "called Wanda Whole"));
+        FileEntry file = cluster.catalog.getFile("/whole/notes");
+        cluster.catalog.withdrawBlocks(List.of(WithdrawnBlock.newBuilder()
+                .setFileVersion(file.getVersion())
+                .setSanitizedId(file.getBlocks(0).getSanitizedId())
+                .build()));
+        cluster.catalog.purgePath("/whole/names");
+
+        ingester.relabelFiles("/whole/notes", null);
+
+        assertThat(listWithheldRows("/whole/notes")).containsExactly(1);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -229,7 +230,14 @@ final class TypedValues {
         boolean mayHaveDate = IntStream.range(0, text.getTokenCount())
                 .anyMatch(token -> text.isNumber(token)
                         && ((token > 1 && mayEndDate(text, token)) || mayBeCompactTimestamp(text, token)));
-        List<String> spellings = mayHaveDate ? listIsoSpellings(normalizeDates(text.getSpelling())) : new ArrayList<>();
+        List<String> spellings = new ArrayList<>();
+        if (mayHaveDate) {
+            String normalized = normalizeDates(text.getSpelling());
+            // Four digits after a time need not be the year.
+            Stream.of(moveYears(normalized), normalized)
+                    .distinct()
+                    .forEach(each -> spellings.addAll(listIsoSpellings(each, true)));
+        }
         if (text.mayHaveForm(NumericForms.PADDED_DECIMAL)) {
             spellings.add(PADDED_DECIMAL.matcher(text.getSpelling()).replaceAll("${whole}${fraction}"));
         }
@@ -239,7 +247,7 @@ final class TypedValues {
         return spellings;
     }
 
-    /** Returns {@code text} with single ASCII spaces and without weekdays, and with each time after its date and apart from it. */
+    /** Returns {@code text} with single ASCII spaces and without weekdays, and with each time apart from its date. */
     private static String normalizeDates(String text) {
         String normalized = CharMatcher.whitespace()
                 .collapseFrom(CharMatcher.ascii().matchesAllOf(text) ? text : foldSeparators(text), ' ');
@@ -253,9 +261,11 @@ final class TypedValues {
         if (normalized.length() <= MAX_TIMESTAMP_LENGTH) {
             normalized = WEEKDAY.matcher(normalized).replaceAll("");
         }
-        return hasMonthBeforeTime(normalized)
-                ? YEAR_AFTER_TIME.matcher(normalized).replaceAll("${day} ${year} ${time}")
-                : normalized;
+        return normalized;
+    }
+
+    private static String moveYears(String text) {
+        return hasMonthBeforeTime(text) ? YEAR_AFTER_TIME.matcher(text).replaceAll("${day} ${year} ${time}") : text;
     }
 
     /** Returns false only if {@link #YEAR_AFTER_TIME}, which is slow to search a note, has no match. */
@@ -302,9 +312,17 @@ final class TypedValues {
     }
 
     /** Returns {@code text} with its dates in ISO 8601, for each order of month and day and each century that may be meant. */
-    private static List<String> listIsoSpellings(String text) {
-        List<MatchResult> dates = findDates(text);
+    private static List<String> listIsoSpellings(String text, boolean includesOverlaps) {
+        List<MatchResult> overlaps = new ArrayList<>();
+        List<MatchResult> dates = findDates(text, overlaps);
         List<String> spellings = new ArrayList<>();
+        for (int variant = 0; variant < 4 && includesOverlaps && !overlaps.isEmpty(); variant++) {
+            StringJoiner spelling = new StringJoiner("; ");
+            for (MatchResult date : overlaps) {
+                spelling.add(formatDate(date, variant % 2 == 1, variant < 2 ? "19" : "20"));
+            }
+            spellings.add(spelling.toString());
+        }
         boolean hasShortYear =
                 dates.stream().anyMatch(date -> date.group("third").length() < 4 && !isYearFirst(date));
         for (int variant = 0; variant < (hasShortYear ? 4 : 2) && !dates.isEmpty(); variant++) {
@@ -323,9 +341,11 @@ final class TypedValues {
     /**
      * Tries {@link #DATE} only where a number or the name of a month starts. A match may start with the number before a date, as in
      * {@code 98.6 3/4/1961}, so a date that ends with a full year or has {@link #EQUAL_SEPARATORS} replaces a match that it overlaps.
+     * Adds to {@code overlaps} each valid match that it leaves out.
      */
-    private static List<MatchResult> findDates(String text) {
+    private static List<MatchResult> findDates(String text, List<MatchResult> overlaps) {
         List<MatchResult> dates = new ArrayList<>();
+        int certainEnd = 0;
         Matcher date = DATE.matcher(text).useTransparentBounds(true);
         for (int index = 0; index < text.length(); index++) {
             char previous = index == 0 ? ' ' : text.charAt(index - 1);
@@ -339,13 +359,22 @@ final class TypedValues {
                 boolean isCertain = isValid
                         && (date.group("third").length() == 4
                                 || EQUAL_SEPARATORS.matcher(group).lookingAt());
-                if (isCertain && !dates.isEmpty() && dates.getLast().end() > index) {
-                    dates.removeLast();
+                if (isCertain
+                        && index >= certainEnd
+                        && !dates.isEmpty()
+                        && dates.getLast().end() > index) {
+                    overlaps.add(dates.removeLast());
                 }
-                if (isValid && (dates.isEmpty() || dates.getLast().end() <= index)) {
-                    dates.add(date.toMatchResult());
+                if (isValid) {
+                    (dates.isEmpty() || dates.getLast().end() <= index ? dates : overlaps).add(date.toMatchResult());
                 }
-                index = isCertain ? date.end() - 1 : index;
+                if (isCertain && index >= certainEnd) {
+                    certainEnd = date.end();
+                    // Only its year can start another date.
+                    index = isYearFirst(date) || date.group("third").length() < 4
+                            ? date.end() - 1
+                            : date.start("third") - 1;
+                }
             }
         }
         return dates;
@@ -424,7 +453,7 @@ final class TypedValues {
         }
         if (COMPACT_DATE.matcher(value).matches()) {
             // It may also be a serial number, which must not label a date in public fields or code.
-            return listIsoSpellings(separateCompactDates(value)).stream()
+            return listIsoSpellings(separateCompactDates(value), false).stream()
                     .filter(spelling -> ISO_TEXT.matcher(spelling).matches())
                     .flatMap(date -> Stream.of(new Reading(date, Origin.GUESS), new Reading(date, Origin.AMBIGUOUS)))
                     .toList();
@@ -437,7 +466,7 @@ final class TypedValues {
         if (value.length() > MAX_TIMESTAMP_LENGTH || CutText.DIGIT.countIn(value) < 3) {
             return List.of();
         }
-        String normalized = normalizeDates(value);
+        String normalized = moveYears(normalizeDates(value));
         Matcher date = DATE.matcher(normalized);
         if (!date.lookingAt()
                 || !ZONE.matcher(normalized)
@@ -445,7 +474,7 @@ final class TypedValues {
                         .matches()) {
             return List.of();
         }
-        return listIsoSpellings(date.group()).stream()
+        return listIsoSpellings(date.group(), false).stream()
                 .distinct()
                 .filter(spelling -> ISO_TEXT.matcher(spelling).matches())
                 .flatMap(TypedValues::listTimestampReadings)
