@@ -6,3 +6,5 @@
 - **Fix:** The file systems return a root that prints as `cordon://`. HDFS's `/user/NAME` was rejected, since it would silently move every relative path of an existing script. `Job.getWorkingDirectory()` parses the text again, so it still prints `cordon:/`.
 - **Test:** `CordonFileSystemTest.pathBelowTheWorkingDirectoryCanBeConcatenatedAndItsCreatorHasAccess`.
 - **Cost:** None.
+- **Undone:** The root's text `cordon://` was no URI, and no prefix of other paths, so a tester (a model) got a wrong answer from a mapper that compared the two.
+  That is worse than a refused path, so the root prints as `cordon:/` again and this bug is open. A home directory below the root would fix it, but moves every relative path.

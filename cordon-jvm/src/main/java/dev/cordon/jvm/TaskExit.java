@@ -2,7 +2,6 @@ package dev.cordon.jvm;
 
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cordon.jvm.access.LoggingLibraries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

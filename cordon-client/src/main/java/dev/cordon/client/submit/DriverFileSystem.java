@@ -48,7 +48,7 @@ public final class DriverFileSystem extends ClusterFileSystem {
 
     @Override
     public Path getWorkingDirectory() {
-        return wrapRoot(session.getWorkingDirectory());
+        return session.getWorkingDirectory();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.cordon.jvm.access;
 
+import dev.cordon.jvm.LoggingLibraries;
 import dev.cordon.jvm.statics.StaticsRewriter;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;

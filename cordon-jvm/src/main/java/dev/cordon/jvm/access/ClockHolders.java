@@ -1,5 +1,6 @@
 package dev.cordon.jvm.access;
 
+import dev.cordon.jvm.LoggingLibraries;
 import java.util.regex.Pattern;
 
 /**

@@ -43,23 +43,7 @@ public abstract class ClusterFileSystem extends AttributeFileSystem {
             CommonPathCapabilities.FS_PERMISSIONS,
             CommonPathCapabilities.FS_XATTRS);
 
-    private static final Path ROOT_DIRECTORY = new RootDirectory();
-
-    private Path workingDirectory = ROOT_DIRECTORY;
-
-    /** Jobs append "/NAME" to the text of their working directory. After {@code cordon:/}, that would name a host. */
-    private static final class RootDirectory extends Path {
-        private static final long serialVersionUID = 1;
-
-        RootDirectory() {
-            super(ROOT_URI);
-        }
-
-        @Override
-        public String toString() {
-            return ROOT_URI.getScheme() + "://";
-        }
-    }
+    private Path workingDirectory = new Path(ROOT_URI);
 
     public abstract FSDataOutputStream createOutput(Path path, boolean overwrite, PathAttributes attributes)
             throws IOException;
@@ -208,17 +192,12 @@ public abstract class ClusterFileSystem extends AttributeFileSystem {
 
     @Override
     public Path getHomeDirectory() {
-        return ROOT_DIRECTORY;
+        return new Path(ROOT_URI);
     }
 
     @Override
     public Path getWorkingDirectory() {
-        return wrapRoot(workingDirectory);
-    }
-
-    /** Returns {@code directory} in a form to whose text a job can append "/NAME". */
-    protected static Path wrapRoot(Path directory) {
-        return directory.isRoot() ? ROOT_DIRECTORY : directory;
+        return workingDirectory;
     }
 
     @Override

@@ -169,10 +169,12 @@ class CordonFileSystemTest {
     }
 
     @Test
-    void pathBelowTheWorkingDirectoryCanBeConcatenatedAndItsCreatorHasAccess() throws IOException {
-        files.mkdirs(new Path(files.getWorkingDirectory() + "/concatenated"));
+    void pathStartsWithTheWorkingDirectoryAndItsCreatorHasAccess() throws IOException {
+        Path created = files.makeQualified(new Path("concatenated"));
+        files.mkdirs(created);
 
-        files.access(new Path(files.getHomeDirectory() + "/concatenated"), FsAction.WRITE);
+        assertThat(created.toString()).startsWith(files.getWorkingDirectory().toString());
+        files.access(created, FsAction.WRITE);
         assertThat(cluster.catalog.findStatus("/concatenated")).isPresent();
         assertThatThrownBy(() -> files.access(new Path("/absent"), FsAction.READ))
                 .isInstanceOf(FileNotFoundException.class);

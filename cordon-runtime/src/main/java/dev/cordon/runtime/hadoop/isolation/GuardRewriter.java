@@ -1,12 +1,12 @@
 package dev.cordon.runtime.hadoop.isolation;
 
 import dev.cordon.bytecode.PinningRewriter;
+import dev.cordon.jvm.LoggingLibraries;
 import dev.cordon.jvm.MethodReferences;
 import dev.cordon.jvm.ProcessStateRewriter;
 import dev.cordon.jvm.SqlStatements;
 import dev.cordon.jvm.SystemLoader;
 import dev.cordon.jvm.UnguardedMethods;
-import dev.cordon.jvm.access.LoggingLibraries;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;

@@ -1,4 +1,4 @@
-package dev.cordon.jvm.access;
+package dev.cordon.jvm;
 
 import java.util.regex.Pattern;
 
