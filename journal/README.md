@@ -25,6 +25,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [ORC, Parquet groups, and library objects as map output](record-output.md)
 - [A Kerberos login that jobs do not share](kerberos-login.md)
 - [What stays withheld](kept-fields.md)
+- [A second reading of the tests that the fixes changed](second-reading-of-fix-tests.md)
 - [The nightly cycle](nightly-cycle.md)
 - [Daily loads: the index, withdrawn columns, kept blocks and witnesses](daily-loads.md)
 
