@@ -7,4 +7,4 @@
 - **Test:** `WithheldFieldTest.anIngestDoesNotLoosenARelabeledPolicy`.
   What is new there failed without the fix.
 - **Cost:** One listing of the dataset's tables for each ingest. The refusal comes after the files are sanitized.
-- **Not covered:** A relabel of an earlier release has left no mark.
+- **Not covered:** A relabel of an earlier release has left no mark. A relabel of only some files binds only those: the first form refused the others' policy, which `ReuseTest` uses.

@@ -36,14 +36,18 @@ final class DatasetCheck {
 
     /** Returns {@code files}, each with the mark of a relabeled policy if its dataset has that. */
     static List<FileEntry> verifyFiles(
-            List<FileEntry> files, InheritedPolicy.FileLister catalog, List<InheritedPolicy> inherited)
+            List<FileEntry> files,
+            Map<String, FileEntry> replacedByPath,
+            InheritedPolicy.FileLister catalog,
+            List<InheritedPolicy> inherited)
             throws IOException {
         DatasetCheck check = new DatasetCheck(catalog, inherited);
         List<FileEntry> marked = new ArrayList<>();
         for (FileEntry file : files) {
             check.comparePositions(file);
             marked.add(file.toBuilder()
-                    .setHasRelabeledPolicy(check.comparePolicies(file))
+                    .setHasRelabeledPolicy(check.comparePolicies(
+                            file, replacedByPath.getOrDefault(file.getPath(), FileEntry.getDefaultInstance())))
                     .build());
         }
         return marked;
@@ -70,11 +74,11 @@ final class DatasetCheck {
     }
 
     /** Returns whether a relabel has tightened the policy of the same table in the file's dataset. */
-    private boolean comparePolicies(FileEntry file) throws IOException {
+    private boolean comparePolicies(FileEntry file, FileEntry replaced) throws IOException {
         Policy policy = parsePolicy(file.getTable());
         String dataset = InheritedPolicy.getDataset(file.getPath(), policy);
         // The cluster's root is no dataset.
-        String root = dataset.isEmpty() ? file.getPath() : dataset;
+        String root = dataset.isEmpty() || replaced.getHasRelabeledPolicy() ? file.getPath() : dataset;
         List<Object> key = List.of(root, file.getTable());
         if (marksByDatasetAndTable.get(key) instanceof Boolean isMarked) {
             return isMarked;
@@ -83,7 +87,15 @@ final class DatasetCheck {
                 .anyMatch(each -> each.isConfirmedByDataset().containsKey(dataset)
                         && each.policy().text().equals(policy.text()));
         boolean isMarked = false;
-        for (FileEntry other : listTables(root)) {
+        List<FileEntry> others = replaced.getHasRelabeledPolicy() ? List.of(replaced) : listTables(root);
+        // A relabel of only some files has left this policy in force for the rest.
+        boolean isInForce = others.stream()
+                .anyMatch(other -> !other.getHasRelabeledPolicy()
+                        && other.getTable()
+                                .getPolicyHash()
+                                .equals(file.getTable().getPolicyHash())
+                        && InheritedPolicy.getDataset(other.getPath(), policy).equals(dataset));
+        for (FileEntry other : isInForce ? List.<FileEntry>of() : others) {
             if (other.getHasRelabeledPolicy()
                     && InheritedPolicy.getDataset(other.getPath(), policy).equals(dataset)
                     && shareMostColumns(file.getTable(), other.getTable())) {

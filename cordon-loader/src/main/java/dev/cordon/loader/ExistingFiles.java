@@ -60,6 +60,10 @@ final class ExistingFiles {
         }
     }
 
+    Map<String, FileEntry> getFilesByPath() {
+        return existingByPath;
+    }
+
     /** The files to sanitize and publish. */
     List<ScannedFile> getChangedFiles() {
         return changedFiles;

@@ -176,7 +176,8 @@ public final class Ingester implements AutoCloseable {
                             .toList();
             ChangeResult published = publishFiles(
                     publication.clone(),
-                    DatasetCheck.verifyFiles(ingested, catalog::listTables, options.inherited()),
+                    DatasetCheck.verifyFiles(
+                            ingested, existing.getFilesByPath(), catalog::listTables, options.inherited()),
                     statePaths);
             return listOutcomes(ingested, existing.getSkippedFiles(), published, options.hold());
         });
