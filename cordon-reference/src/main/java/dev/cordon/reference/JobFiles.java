@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
@@ -22,22 +21,22 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.util.RunJar;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job's class path and side files.
  *
- * <p>A task opens a side file by name in its working directory, which all jobs in a JVM share. So the files are linked
- * there while the job runs, and jobs that have side files run one at a time.
+ * <p>A task opens a side file by name in its working directory, which all jobs of a batch share. So the files are
+ * linked there while the job runs, and jobs that have side files run one at a time.
  */
 final class JobFiles implements Closeable {
     /** The entry of the job's directory that has a link to each side file. */
     static final String LINK_DIRECTORY = "resources";
 
-    private static final ReentrantLock WORKING_DIRECTORY_LOCK = new ReentrantLock();
     private final List<URL> classPath = new ArrayList<>();
     private final List<File> links = new ArrayList<>();
     private final Map<String, java.nio.file.Path> targetsByLinkName = new HashMap<>();
-    private boolean holdsLock;
+    private @Nullable WorkingDirectoryLock lock;
 
     private JobFiles() {}
 
@@ -78,8 +77,8 @@ final class JobFiles implements Closeable {
                 Files.deleteIfExists(link.toPath());
             }
         } finally {
-            if (holdsLock) {
-                WORKING_DIRECTORY_LOCK.unlock();
+            if (lock != null) {
+                lock.close();
             }
         }
     }
@@ -144,9 +143,8 @@ final class JobFiles implements Closeable {
     }
 
     private void createLink(File link, File target) throws IOException {
-        if (!holdsLock) {
-            WORKING_DIRECTORY_LOCK.lock();
-            holdsLock = true;
+        if (lock == null) {
+            lock = WorkingDirectoryLock.acquire();
         }
         if (!Files.exists(link.toPath(), LinkOption.NOFOLLOW_LINKS)) {
             Files.createSymbolicLink(link.toPath(), target.toPath());
