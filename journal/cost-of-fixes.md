@@ -25,6 +25,17 @@ wide night, and from 83.1% to 78.6% on the clinic night. Withheld notes of the w
 of their own record. On the clinic night, `quality` mapped 90.6% of its rows outside instead of 98.4%, and `finance` combined 38
 stages instead of 40.
 
+## The clinic night since bbf7751b
+
+150,000 rows, three alternating runs of each commit on an otherwise idle machine. All nights were exact.
+
+| Commit | Makespan, s | Trusted CPU, s |
+|---|---|---|
+| bbf7751b | 77.7, 76.0, 87.5 | 206, 199, 226 |
+| f63af44a | 78.1, 96.2, 72.7 | 208, 242, 186 |
+
+The runs of 87.5 and 96.2 s waited for the host's CPU. f63af44a precedes the stricter [code check](unproven-exemptions.md).
+
 ## Labeling
 
 A tester timed one `ingest --dry-run` of each input on an overloaded machine, in CPU seconds, before and after the rules for
