@@ -112,8 +112,9 @@ final class OutputCalls {
                         .flatMap(List::stream));
     }
 
+    /** The schema of an ORC struct is the type of a key, and no value that the shuffle compares. */
     private static boolean isText(Origin origin) {
-        return origin instanceof Origin.Constant(String _)
+        return (origin instanceof Origin.Constant(String text) && !Patterns.matches(text, "struct<.*>"))
                 || (origin instanceof Origin.Setting setting && !setting.isNumber());
     }
 }
