@@ -34,7 +34,15 @@ stages instead of 40.
 | bbf7751b | 77.7, 76.0, 87.5 | 206, 199, 226 |
 | f63af44a | 78.1, 96.2, 72.7 | 208, 242, 186 |
 
-The runs of 87.5 and 96.2 s waited for the host's CPU. f63af44a precedes the stricter [code check](unproven-exemptions.md).
+The runs of 87.5 and 96.2 s waited for the host's CPU. f63af44a precedes the stricter [code check](unproven-exemptions.md). With that check, measured in the same way:
+
+| Commit | Makespan, s | Trusted CPU, s | Rows mapped outside: finance, quality, research |
+|---|---|---|---|
+| bbf7751b | 71.2, 74.1, 75.7 | 185, 193, 201 | 83.0%, 90.1%, 68.9% |
+| eb1d5964 | 75.4, 78.5, 76.1 | 195, 203, 193 | 78.1%, 90.1%, 0% |
+
+The median is 1.03 times as long. The research team's jobs now stay inside, for the word `bmi` in a header constant. This night is
+small, so it does not show what that costs when the trusted pool is the bottleneck.
 
 ## Labeling
 
