@@ -56,6 +56,13 @@ public final class ProcessStateRewriter extends MethodVisitor implements Opcodes
                 callGuard(name, "(Ljava/lang/Runtime;Ljava/lang/Thread;)V");
                 return;
             }
+            case "java/lang/Thread.join" -> {
+                if (opcode == INVOKEVIRTUAL && descriptor.equals("()V")) {
+                    String exit = Type.getInternalName(TaskExit.class);
+                    super.visitMethodInsn(INVOKESTATIC, exit, "joinThread", "(L" + owner + ";)V", false);
+                    return;
+                }
+            }
             case "java/sql/Connection.prepareStatement" -> {
                 if (opcode == INVOKEINTERFACE && descriptor.matches("\\(Ljava/lang/String;(III?)?\\).*")) {
                     super.visitMethodInsn(

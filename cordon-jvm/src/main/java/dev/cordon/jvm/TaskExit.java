@@ -39,6 +39,9 @@ public final class TaskExit implements AutoCloseable {
 
     private final Set<Connection> connections =
             Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+    /** The task's thread, once it runs the hooks. */
+    private volatile @Nullable Thread endedThread;
+
     private volatile boolean isClosed;
 
     private TaskExit(Runnable hookListener, BooleanSupplier isCancelled) {
@@ -89,9 +92,17 @@ public final class TaskExit implements AutoCloseable {
         }
     }
 
-    /** The hooks run on the calling thread, one after another. As in a JVM, their exceptions are only printed. */
+    /** Replaces {@code Thread.join}. For a hook, the thread of its task has ended, as it would have in a JVM. */
+    public static void joinThread(Thread thread) throws InterruptedException {
+        if (!(findOpen() instanceof TaskExit exit && thread.equals(exit.endedThread))) {
+            thread.join();
+        }
+    }
+
+    /** The hooks run on the calling thread, one after another. As in a JVM, what they throw is only printed. */
     @Override
     public void close() {
+        endedThread = Thread.currentThread();
         try {
             runHooks(hooks, isCancelled);
         } finally {
@@ -119,10 +130,19 @@ public final class TaskExit implements AutoCloseable {
                 if (hook.remover().getAsBoolean() && !isSkipped.getAsBoolean()) {
                     hook.body().run();
                 }
-            } catch (RuntimeException | LinkageError e) {
+            } catch (RuntimeException | Error e) {
+                if (isEngineError(e)) {
+                    throw e;
+                }
                 System.err.println("A shutdown hook failed: " + e);
             }
         }
+    }
+
+    /** Whether the hook might have succeeded in a JVM of its own, or on another disk. */
+    private static boolean isEngineError(Throwable error) {
+        return error instanceof VirtualMachineError
+                || (error instanceof Error && error.getClass().getClassLoader() == TaskExit.class.getClassLoader());
     }
 
     private void closeDatabases() {

@@ -52,6 +52,7 @@ public record Driver(
      * thrown, or has returned.
      */
     public DriverResult run(DriverEnvironment environment) throws InterruptedException {
+        SharedPrintStream.protectStandardStreams();
         try (DriverClassLoader loader = new DriverClassLoader(jar, environment)) {
             startMain(loader);
             return createResult(loader.getExitStatus().get());

@@ -1,11 +1,16 @@
 package dev.cordon.client.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cordon.client.driver.DriverResult;
 import dev.cordon.client.driver.DriverRunner;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStreamWriter;
+import java.io.PrintStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +28,8 @@ class BatchTest {
 
     @BeforeEach
     void writeDrivers(@TempDir Path directory) throws IOException {
-        jar = writeJar(directory, List.of(ExitingDriver.class, PlainDriver.class, CatchingDriver.class));
+        jar = writeJar(
+                directory, List.of(ExitingDriver.class, PlainDriver.class, CatchingDriver.class, ClosingDriver.class));
     }
 
     static Path writeJar(Path directory, List<Class<?>> drivers) throws IOException {
@@ -89,6 +95,30 @@ class BatchTest {
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
             if (thread.getName().equals("catching")) {
                 assertThat(thread.join(Duration.ofMinutes(1))).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void driverThatClosesStandardOutputSilencesNoOther() throws Exception {
+        PrintStream standardOutput = System.out;
+        ByteArrayOutputStream printed = new ByteArrayOutputStream();
+        System.setOut(new PrintStream(printed, true, UTF_8));
+        try {
+            run(
+                    new Manifest.Entry("first", jar, ClosingDriver.class.getName(), List.of("1"), List.of(), 1),
+                    new Manifest.Entry("second", jar, ClosingDriver.class.getName(), List.of("2"), List.of(), 0));
+        } finally {
+            System.setOut(standardOutput);
+        }
+
+        assertThat(printed.toString(UTF_8)).isEqualTo("12");
+    }
+
+    public static final class ClosingDriver {
+        public static void main(String[] arguments) throws IOException {
+            try (Writer writer = new OutputStreamWriter(System.out, UTF_8)) {
+                writer.write(arguments[0]);
             }
         }
     }

@@ -356,6 +356,9 @@ public final class Scheduler implements UntrustedPool.Listener {
             case PLAN_FINISHED -> {
                 // The worker's heartbeats may wait behind a burst of large plans.
                 session.connection.send(HEARTBEAT);
+                if (task instanceof Task.Plan plan && plan.job().report.getSubmittedMillis() < startMillis) {
+                    adoption.deferPlan(plan, event.getPlanFinished().getPlan(), environment.getNanos());
+                }
                 outcomes.onPlanFinished(session, event.getPlanFinished());
                 if (task instanceof Task.Plan plan) {
                     adoption.adoptTasks(plan.job());

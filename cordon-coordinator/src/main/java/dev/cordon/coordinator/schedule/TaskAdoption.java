@@ -11,6 +11,7 @@ import dev.cordon.protocol.JobPlans;
 import dev.cordon.protocol.TaskIds;
 import dev.cordon.protocol.job.ExternalWrite;
 import dev.cordon.protocol.task.Isolation;
+import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.ReduceTask;
 import dev.cordon.protocol.task.RetainedTask;
@@ -38,6 +39,9 @@ final class TaskAdoption {
     private final Collection<WorkerSession> sessions;
     private final int workerCount;
     private final long returnDeadlineNanos;
+    /** The jobs of an earlier leader whose plans do not exclude a process, of which no returned worker may know. */
+    private final Set<Long> unprovenJobIds = new HashSet<>();
+
     private final BiConsumer<WorkerSession, WorkerEvent> eventHandler;
 
     private record Candidate(WorkerSession session, RetainedTask task) {
@@ -66,7 +70,22 @@ final class TaskAdoption {
     boolean awaitsWorkers(ScheduledJob job, long nowNanos) {
         return nowNanos < returnDeadlineNanos
                 && sessions.size() < workerCount
-                && (!job.writes.getAll().isEmpty() || sessions.stream().anyMatch(session -> hasProcess(session, job)));
+                && (!job.writes.getAll().isEmpty()
+                        || unprovenJobIds.contains(job.id)
+                        || sessions.stream().anyMatch(session -> hasProcess(session, job)));
+    }
+
+    /** Voids {@code task}, which has made {@code plan} for a job of an earlier leader, if the job {@link #awaitsWorkers}. */
+    void deferPlan(Task.Plan task, JobPlan plan, long nowNanos) {
+        if (nowNanos < returnDeadlineNanos
+                && task.isCurrent()
+                && (plan.getHasSideEffects() || plan.getIsolation() != Isolation.ISOLATION_SHARED)) {
+            unprovenJobIds.add(task.job().id);
+            if (awaitsWorkers(task.job(), nowNanos)) {
+                task.attempts().recordSuccess();
+                task.job().enterPhase(ScheduledJob.Phase.UNPLANNED);
+            }
+        }
     }
 
     /** Keeps {@code event} until the adoption, if it belongs to a task that awaits one. */

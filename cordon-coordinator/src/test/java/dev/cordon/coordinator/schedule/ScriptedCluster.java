@@ -113,13 +113,18 @@ final class ScriptedCluster implements JobCatalog, UntrustedPool {
     private long lastJobId;
 
     ScriptedCluster(int workerCount) {
-        IntStream.range(0, workerCount).forEach(index -> workers.add(new Worker("t" + index)));
+        IntStream.range(0, workerCount).forEach(_ -> addWorker());
         failOver();
         clock.repeat(Scheduler.TICK_NANOS / 1e9, () -> {
             if (!isSchedulerBusy) {
                 deliver(Scheduler::tick);
             }
         });
+    }
+
+    /** The next leader counts the worker. */
+    void addWorker() {
+        workers.add(new Worker("t" + workers.size()));
     }
 
     long submit(String inputPath, JobSpec.Builder spec) {

@@ -57,6 +57,21 @@ class TaskAdoptionTest {
                         tasks.stream().map(Call::getTaskId).toList());
     }
 
+    @Test
+    void noTaskRunsAgainIfEveryWorkerOfTheJobReturnsLate() {
+        List<Call> tasks = listTasks();
+        retainTasks(_ -> {});
+
+        cluster.workers.forEach(worker -> worker.kill(7));
+        cluster.addWorker();
+        cluster.failOver();
+        cluster.runFor(8);
+        finishReducers();
+
+        assertThat(cluster.getState(jobId)).isEqualTo(JobState.JOB_STATE_SUCCEEDED);
+        assertThat(listTasks()).isEqualTo(tasks);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void unansweredRequestGetsThePermit(boolean wasRecorded) {

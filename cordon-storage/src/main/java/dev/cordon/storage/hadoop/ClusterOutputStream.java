@@ -33,7 +33,7 @@ public final class ClusterOutputStream extends FilterOutputStream {
         blobs.write(source, offset, length);
     }
 
-    /** Publishes the bytes so far as a version of the file, and leaves the stream open. Not for a task, whose files its job commits. */
+    /** Publishes the bytes so far as a version of the file, and leaves the stream open. */
     public synchronized void publishWrittenBytes() throws IOException {
         if (!(pending.findTarget(blobs) instanceof PendingFiles.Target target)) {
             throw new FileNotFoundException("The stream is closed, or its writer has deleted or replaced its file");
@@ -67,6 +67,7 @@ public final class ClusterOutputStream extends FilterOutputStream {
             if (isSync) {
                 file.getAttributesBuilder().setModifiedMillis(current.getModifiedMillis());
             }
+            file.setFirstSyncedVersion(TreeSnapshot.getBaseVersion(current));
             fileSystem.replaceVersion(file.build(), current.getVersion());
         } else {
             fileSystem.publishFile(file.build(), target.overwrite());

@@ -55,8 +55,7 @@ public final class ReadSet implements AccessListener {
     public synchronized void onDirectoryListed(String path, List<PathStatus> entries) {
         for (PathStatus entry : entries) {
             if (!entry.getDirectory()) {
-                versionsByPath.putIfAbsent(
-                        entry.getEntry().getPath(), entry.getEntry().getVersion());
+                versionsByPath.putIfAbsent(entry.getEntry().getPath(), TreeSnapshot.getBaseVersion(entry.getEntry()));
             }
         }
         TreeWalk walk = findWalk(path);
@@ -77,10 +76,11 @@ public final class ReadSet implements AccessListener {
     @Override
     public synchronized void onFileOpened(FileEntry file) throws IOException {
         String path = file.getPath();
-        if (versionsByPath.getOrDefault(path, file.getVersion()) != file.getVersion()) {
+        long version = TreeSnapshot.getBaseVersion(file);
+        if (versionsByPath.getOrDefault(path, version) != version) {
             throw reportConflict(path);
         }
-        versionsByPath.put(path, file.getVersion());
+        versionsByPath.put(path, version);
         openedPaths.add(path);
         String directory = getParent(path);
         String listedRoot = findWalk(directory) instanceof TreeWalk walk ? walk.getRoot() : directory;
@@ -174,7 +174,7 @@ public final class ReadSet implements AccessListener {
         for (String path : paths) {
             if (!(currentFiles.get(path) instanceof FileEntry current)) {
                 retired.changeTimesByPath().put(path, readDeletionTimes(path));
-            } else if (!Objects.equals(versionsByPath.get(path), current.getVersion())) {
+            } else if (!Objects.equals(versionsByPath.get(path), TreeSnapshot.getBaseVersion(current))) {
                 retired.changeTimesByPath().put(path, Set.of(current.getModifiedCatalogMillis()));
             }
         }

@@ -70,7 +70,7 @@ final class TreeWalk {
         return !isOwnPath(file.getPath())
                 && (hasListingAfterSnapshot
                         || snapshot == null
-                        || !snapshot.hasVersion(file.getPath(), file.getVersion()));
+                        || !snapshot.hasVersion(file.getPath(), TreeSnapshot.getBaseVersion(file)));
     }
 
     /** {@code current} must be of the root, and not older than any listing. */

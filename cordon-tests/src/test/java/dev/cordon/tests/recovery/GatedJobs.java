@@ -222,12 +222,29 @@ public final class GatedJobs {
         }
     }
 
+    /** Also syncs its lines to a cluster file below /ledger, which it leaves open. */
     public static class AppendingReducer extends RowReducer {
+        private FSDataOutputStream ledger;
+
+        @Override
+        protected void setup(Context context) throws IOException {
+            ledger = FileSystem.get(context.getConfiguration())
+                    .create(new Path(
+                            "/ledger/" + context.getTaskAttemptID().getTaskID().getId()));
+        }
+
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            ledger.hsync();
+            super.cleanup(context);
+        }
+
         @Override
         protected void reduce(Text line, Iterable<NullWritable> values, Context context) throws IOException {
             try (Writer writer = new FileWriter(context.getConfiguration().get("side"), StandardCharsets.UTF_8, true)) {
                 writer.write(line + "\n");
             }
+            ledger.writeBytes(line + "\n");
         }
     }
 

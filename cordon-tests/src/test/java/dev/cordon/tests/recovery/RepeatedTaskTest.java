@@ -254,6 +254,7 @@ class RepeatedTaskTest {
         runJob("append", file.toString(), Fault.KILL_WORKER).assertFailure(1, "has written outside the cluster");
 
         assertThat(Files.readAllLines(file)).containsExactlyInAnyOrderElementsOf(LINES);
+        assertThat(cordon.run("fs", "-cat", "/ledger/*").output().lines()).containsExactlyInAnyOrderElementsOf(LINES);
     }
 
     @Test

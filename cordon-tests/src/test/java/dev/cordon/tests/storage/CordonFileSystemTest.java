@@ -169,6 +169,27 @@ class CordonFileSystemTest {
     }
 
     @Test
+    void syncsAndTheCloseOfAStreamFailNoReaderOfItsDirectory() throws IOException {
+        files.create(new Path("/status/sibling")).close();
+        ClusterOutputStream log =
+                (ClusterOutputStream) files.create(new Path("/status/log")).getWrappedStream();
+        log.write(1);
+        log.publishWrittenBytes();
+        FileSystem reader = CordonFileSystem.create(cluster.storage, new ReadSet(cluster.catalog));
+        reader.listStatus(new Path("/status"));
+
+        log.write(2);
+        log.publishWrittenBytes();
+        assertThat(reader.open(new Path("/status/sibling"))).isEmpty();
+        log.write(3);
+        log.close();
+        assertThat(reader.open(new Path("/status/log"))).hasBinaryContent(new byte[] {1, 2, 3});
+
+        files.create(new Path("/status/log"), true).close();
+        assertThatThrownBy(() -> reader.open(new Path("/status/log"))).hasMessageContaining("was replaced");
+    }
+
+    @Test
     void pathStartsWithTheWorkingDirectoryAndItsCreatorHasAccess() throws IOException {
         Path created = files.makeQualified(new Path("concatenated"));
         files.mkdirs(created);

@@ -11,6 +11,7 @@ import dev.cordon.storage.AttributeChanges;
 import dev.cordon.storage.RecoveryPaths;
 import dev.cordon.storage.hadoop.ClusterFileContext;
 import dev.cordon.storage.hadoop.ClusterFileSystem;
+import dev.cordon.storage.hadoop.ClusterOutputStream;
 import dev.cordon.storage.hadoop.CordonFileSystem;
 import dev.cordon.trusted.input.ClusterFiles;
 import java.io.BufferedOutputStream;
@@ -162,8 +163,11 @@ public final class TaskFileSystem extends ClusterFileSystem {
         attempt.preventReuse(CHANGES_CLUSTER);
         java.nio.file.Path local = overlay.findLocalPath(path);
         if (local == null) {
-            return bufferOutput(
-                    barrier.call(() -> cluster.createOutput(makeQualified(path), overwrite, attributes)), 0);
+            FSDataOutputStream file =
+                    barrier.call(() -> cluster.createOutput(makeQualified(path), overwrite, attributes));
+            return openFiles.trackStream(new FSDataOutputStream(
+                    new SideFileStream((ClusterOutputStream) file.getWrappedStream(), barrier, WRITE_BUFFER_BYTES),
+                    null));
         }
         if (!overwrite) {
             overlay.recordLookup(path);

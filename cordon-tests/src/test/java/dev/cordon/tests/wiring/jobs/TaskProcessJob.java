@@ -77,7 +77,18 @@ public final class TaskProcessJob {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 throw new IllegalStateException("The other hooks still run");
             }));
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> appendLine(log, "jvm")));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                throw new AssertionError("The other hooks still run");
+            }));
+            Thread taskThread = Thread.currentThread();
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                try {
+                    taskThread.join();
+                } catch (InterruptedException e) {
+                    throw new IllegalStateException(e);
+                }
+                appendLine(log, "jvm");
+            }));
             ShutdownHookManager.get().addShutdownHook(() -> appendLine(log, "hadoop"), 50);
             Runtime.getRuntime().removeShutdownHook(removed);
         }
