@@ -47,6 +47,5 @@ What the fixes left undone, and what testers suspected without a script. Develop
   Both nights ran builds after 6bdb6ded, but `SetupProbe` is older. The mapper holds two `SimpleDateFormat`s, whose serialized forms may differ between two runs of `setup`; not examined.
 - The README's `reference-keeps-delete-on-exit-file` probably occurs because the driver's and the task's instances share one key of Hadoop's `toAutoClose`. No fix was tried for it, or for `report-blames-identity-hash`.
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
-- By reading, all three replicas of a block can move to added workers, which a client with an earlier directory does not know (`BlobClient.sortByHealth`). One run from 3 to 6 workers passed.
+- By reading, all three replicas of a block can move to added workers, which a client with an earlier directory does not know (`BlobClient.sortByHealth`). One run from 3 to 6 workers passed. The read's error names that cause.
 - By reading, `format-request` stays valid until `cluster status` runs in the deploy directory. A first such run after the loss of all coordinator disks would create an empty catalog.
-- By reading, `ReplicaBalance` can move one blob of over 86 MB back and forth on an otherwise empty cluster of four workers.

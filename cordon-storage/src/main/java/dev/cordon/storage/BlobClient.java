@@ -237,6 +237,10 @@ public final class BlobClient {
                 }
             }
         }
+        replicas.stream()
+                .filter(id -> !remoteWorkerIds.contains(id)
+                        && !id.equals(transport.getConfig().id()))
+                .forEach(id -> failures.add(id + ": this cluster directory does not list it; get the current one"));
         throw catalog.reportUnavailability(new ClusterUnavailableException(
                 "No intact replica of blob " + block.getBlobId() + " is reachable: " + String.join("; ", failures)));
     }

@@ -52,6 +52,7 @@ final class ReplicaBalance {
         }
         Map.Entry<String, Long> source = Collections.max(bytesByWorkerId.entrySet(), Map.Entry.comparingByValue());
         long remainingBytes = Math.min(MAX_BATCH_BYTES, Math.min(deficitBytes, source.getValue() - meanBytes));
+        long gapBytes = source.getValue() - heldBytes;
         ReplicaMoves.Builder moves = ReplicaMoves.newBuilder().setSourceWorkerId(source.getKey());
         for (ReplicaSet set : catalog.getReplicaSets()) {
             if (set.getWorkerIds().contains(source.getKey())
@@ -60,8 +61,12 @@ final class ReplicaBalance {
                     if (remainingBytes <= 0 || moves.getBlocksCount() == MAX_BATCH_BLOCK_COUNT) {
                         return moves.build();
                     }
-                    moves.addBlocks(block.toBlock(set.getWorkerIds()));
-                    remainingBytes -= block.getStoredBytes();
+                    // A larger block would only exchange the two workers' roles, and then move back.
+                    if (block.getStoredBytes() < gapBytes) {
+                        moves.addBlocks(block.toBlock(set.getWorkerIds()));
+                        remainingBytes -= block.getStoredBytes();
+                        gapBytes -= 2L * block.getStoredBytes();
+                    }
                 }
             }
         }

@@ -23,14 +23,14 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Builds log records and applies them to a catalog. */
-final class CatalogDriver {
-    final Catalog catalog = new Catalog();
+public final class CatalogDriver {
+    public final Catalog catalog = new Catalog();
     long timeMillis = 1_000_000_000;
     Consumer<LogRecord> recordObserver = _ -> {};
     int formatVersion = CatalogFormat.VERSION;
     private long idCount;
 
-    FileEntry createFile(String path, String contentHash, String... sanitizedIds) {
+    public FileEntry createFile(String path, String contentHash, String... sanitizedIds) {
         FileEntry.Builder file = FileEntry.newBuilder().setPath(path).setContentHash(contentHash);
         if (sanitizedIds.length > 0) {
             file.setTable(Table.newBuilder().setFormat("csv"));
@@ -71,7 +71,7 @@ final class CatalogDriver {
                 .setPublish(Publish.newBuilder().setExistingFileRule(rule).addAllFiles(List.of(files))));
     }
 
-    LogResult replaceFiles(FileEntry... files) {
+    public LogResult replaceFiles(FileEntry... files) {
         return publishFiles(ExistingFileRule.EXISTING_FILE_RULE_REPLACE, files);
     }
 
