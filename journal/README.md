@@ -60,6 +60,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [Sharing text work between jobs](shared-text.md)
 - [Text work on deferred rows](deferred-text.md)
 - [Mapping text jobs in rounds](text-rounds.md)
+- [Omitting the iterations of token loops](token-loops.md)
 - [Skipping positions in regular expression searches](regex-prefilter.md)
 - [Reusing map output between nights](reuse.md)
 - [Caching the splits of unproven mappers](observed-splits.md)

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A thread's reused copy of one text as bytes, which can be read a word at a time. A character that is not ASCII is <em>wide</em>,
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class AsciiBuffer {
     /** This many bytes of arbitrary ASCII follow the text. */
     static final int PADDING_BYTES = 32;
+
+    static final long EACH_BYTE = 0x0101010101010101L;
+    static final long HIGH_BITS = 0x8080808080808080L;
 
     private static final int MAX_LENGTH = 1 << 20;
     /** From this length on, checking a text's characters costs more than looking up an earlier job's check. */
@@ -52,8 +56,32 @@ final class AsciiBuffer {
         return buffer;
     }
 
+    /** As {@link #loadText}, for a text that is known to be ASCII and not too long. */
+    @SuppressWarnings({"ReferenceEquality", "StringEquality"})
+    static AsciiBuffer loadAsciiText(String text) {
+        AsciiBuffer buffer = BUFFERS.get();
+        if (text != buffer.loadedText) {
+            buffer.copyLowBytes(text);
+            buffer.loadedText = text;
+        }
+        return buffer;
+    }
+
     static long readWord(byte[] bytes, int offset) {
         return (long) WORDS.get(bytes, offset);
+    }
+
+    /** Returns the first {@code length} bytes in lower case, and a few arbitrary ones after them. */
+    byte[] copyLowerCase(int length) {
+        byte[] source = bytes;
+        byte[] lowered = new byte[length + Long.BYTES];
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            long word = readWord(source, offset);
+            // A sum has its high bit set from 'A' on, and the other one after 'Z'.
+            long capitals = ((word + (0x80 - 'A') * EACH_BYTE) ^ (word + (0x7f - 'Z') * EACH_BYTE)) & HIGH_BITS;
+            WORDS.set(lowered, offset, word | capitals >>> 2);
+        }
+        return lowered;
     }
 
     byte[] getBytes() {
@@ -74,27 +102,41 @@ final class AsciiBuffer {
         return indexes;
     }
 
-    /** Scratch space with a byte for each character. It is all zeros, and must be left so. */
+    /** Scratch space with a byte for each character, in whole groups of 64. It is all zeros, and must be left so. */
     long[] getMarks() {
         return marks;
     }
 
-    @SuppressWarnings("deprecation") // That getBytes drops each character's high byte, which is zero here.
-    private boolean copyText(String text, @Nullable ResultTable asciiTexts) {
+    @SuppressWarnings("deprecation") // That getBytes copies without a charset.
+    private void copyLowBytes(String text) {
         int length = text.length();
         if (length >= characters.length) {
             characters = new char[length + length / 2 + 1];
             bytes = new byte[characters.length + PADDING_BYTES];
             indexes = new int[characters.length];
-            marks = new long[characters.length / Long.BYTES + 1];
+            marks = new long[characters.length / Long.BYTES + Long.BYTES];
             wideIndexes = new int[characters.length / MIN_CHARACTERS_PER_WIDE + 1];
         }
         wideCount = 0;
+        text.getBytes(0, length, bytes, 0);
+    }
+
+    @SuppressWarnings("deprecation") // That constructor widens bytes without a charset.
+    private boolean copyText(String text, @Nullable ResultTable asciiTexts) {
+        int length = text.length();
+        copyLowBytes(text);
         if (asciiTexts != null && asciiTexts.findResult(text) != null) {
-            text.getBytes(0, length, bytes, 0);
             return true;
         }
-        // Both steps are vectorized by the JDK, and together they check every character.
+        // The copy has dropped each character's high byte. The JDK's encoder is fast only in a caller that is
+        // optimized.
+        if (hasOnlyAscii(length) && new String(bytes, 0, 0, length).equals(text)) {
+            if (asciiTexts != null) {
+                asciiTexts.addResult(text, true);
+            }
+            return true;
+        }
+        Arrays.fill(bytes, 0, length, (byte) 0);
         text.getChars(0, length, characters, 0);
         CharBuffer source = CharBuffer.wrap(characters, 0, length);
         ByteBuffer target = ByteBuffer.wrap(bytes);
@@ -105,9 +147,15 @@ final class AsciiBuffer {
             wideIndexes[wideCount++] = target.position();
             target.put((byte) 0);
         }
-        if (wideCount == 0 && asciiTexts != null) {
-            asciiTexts.addResult(text, true);
-        }
         return true;
+    }
+
+    private boolean hasOnlyAscii(int length) {
+        byte[] source = bytes;
+        long union = 0;
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            union |= readWord(source, offset);
+        }
+        return (union & HIGH_BITS) == 0;
     }
 }

@@ -38,6 +38,17 @@ final class CallLog {
         return entries[nextIndex - 1];
     }
 
+    /** As {@link #findResult}, but reads nothing of {@code argument}, which may be a placeholder. */
+    @Nullable
+    @SuppressWarnings("ReferenceEquality")
+    Object findResultByIdentity(@Nullable String argument) {
+        if (nextIndex == endIndex || argument != entries[nextIndex]) {
+            return null;
+        }
+        nextIndex += 2;
+        return entries[nextIndex - 1];
+    }
+
     /** Appends a call, and returns true, if the current job has repeated all logged calls. */
     boolean addResult(String argument, Object result) {
         if (nextIndex != endIndex) {

@@ -82,6 +82,12 @@ public final class FilteredHashMap<K, V> extends HashMap<K, V> {
         }
     }
 
+    /** Returns null unless the keys have not changed for many lookups. */
+    @Nullable
+    KeyFilter findFilter() {
+        return filter;
+    }
+
     /** Runs after an insertion, since the job's function may have read the map before it. Returns {@code result}. */
     private @Nullable V dropFilter(@Nullable V result) {
         if (filter != null) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.Locale;
 import java.util.Spliterator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,10 @@ public final class FilteredHashSet<E> extends HashSet<E> {
     private volatile @Nullable StringTable table;
 
     private volatile boolean mayCreateTable;
+    /** While it is set, it stands for all elements. Any operation but {@link #size} first adds them, in order. */
+    private volatile @Nullable PendingTokens pending;
+
+    private record PendingTokens(Tokens tokens, boolean lowersCase) {}
 
     public FilteredHashSet() {
         mayCreateTable = true;
@@ -48,11 +53,10 @@ public final class FilteredHashSet<E> extends HashSet<E> {
             filter = null;
         }
         lookupCount = 0;
-        StringTable strings = table;
-        if (strings != null && element instanceof String string && strings.isUsable()) {
-            return strings.add(string);
+        if (pending != null) {
+            addPendingTokens();
         }
-        return addToSuperclass(element);
+        return addElement(element);
     }
 
     @Override
@@ -60,6 +64,9 @@ public final class FilteredHashSet<E> extends HashSet<E> {
         KeyFilter known = filter;
         if (known != null && known.excludes(element)) {
             return false;
+        }
+        if (pending != null) {
+            addPendingTokens();
         }
         if (known == null && KeyFilter.isDue(++lookupCount, size())) {
             filter = new KeyFilter(this);
@@ -73,6 +80,9 @@ public final class FilteredHashSet<E> extends HashSet<E> {
 
     @Override
     public int size() {
+        if (pending != null) {
+            return countPendingTokens();
+        }
         return table instanceof StringTable strings ? strings.getSize() : super.size();
     }
 
@@ -123,9 +133,50 @@ public final class FilteredHashSet<E> extends HashSet<E> {
         return super.clone();
     }
 
+    /** Returns null unless the keys have not changed for many lookups. */
+    @Nullable
+    KeyFilter findFilter() {
+        return filter;
+    }
+
+    /** Makes {@code tokens}, which are ASCII, the elements of a new set. Returns false, with no effect, for any other set. */
+    boolean tryAddLazily(Tokens tokens, boolean lowersCase) {
+        if (!mayCreateTable || pending != null || super.size() > 0) {
+            return false;
+        }
+        filter = null;
+        lookupCount = 0;
+        pending = new PendingTokens(tokens, lowersCase);
+        return true;
+    }
+
+    @SuppressWarnings("unchecked")
+    private synchronized void addPendingTokens() {
+        if (pending instanceof PendingTokens(Tokens tokens, boolean lowersCase)) {
+            for (String token : tokens) {
+                addElement((E) (lowersCase ? token.toLowerCase(Locale.ROOT) : token));
+            }
+            pending = null;
+        }
+    }
+
+    private synchronized int countPendingTokens() {
+        return pending instanceof PendingTokens(Tokens tokens, boolean lowersCase)
+                ? tokens.countDistinct(lowersCase)
+                : size();
+    }
+
+    private boolean addElement(E element) {
+        StringTable strings = table;
+        if (strings != null && element instanceof String string && strings.isUsable()) {
+            return strings.add(string);
+        }
+        return addToSuperclass(element);
+    }
+
     private boolean addToSuperclass(E element) {
-        if (table != null || !(element instanceof String)) {
-            flushTable();
+        if (mayCreateTable && (table != null || !(element instanceof String))) {
+            moveElements();
         }
         boolean isAdded = super.add(element);
         if (mayCreateTable && super.size() == TABLE_THRESHOLD) {
@@ -138,6 +189,9 @@ public final class FilteredHashSet<E> extends HashSet<E> {
 
     /** Also rules out a later table, since an iterator or a view of the superclass must see later insertions. */
     private void flushTable() {
+        if (pending != null) {
+            addPendingTokens();
+        }
         if (mayCreateTable) {
             moveElements();
         }

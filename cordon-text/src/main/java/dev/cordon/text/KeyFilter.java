@@ -15,11 +15,16 @@ final class KeyFilter {
 
     private static final int MAX_SAMPLED_KEY_COUNT = 1024;
 
+    /** With more keys, too many tokens have the fingerprint of one. */
+    private static final int MAX_FINGERPRINT_COUNT = 512;
+
+    private final long @Nullable [] fingerprints;
     private final long[] words;
     /** Whether a few characters tell the keys apart. The loop of a new string's hash code ends unpredictably. */
     private final boolean samplesCharacters;
 
     KeyFilter(Collection<?> keys) {
+        fingerprints = keys.size() <= MAX_FINGERPRINT_COUNT ? Fingerprints.createSet(keys) : null;
         words = new long[Math.clamp(2L * Integer.highestOneBit(keys.size()), MIN_WORD_COUNT, MAX_WORD_COUNT)];
         samplesCharacters = keys.size() <= MAX_SAMPLED_KEY_COUNT && 8 * countSamples(keys) >= 7L * keys.size();
         for (Object key : keys) {
@@ -42,6 +47,11 @@ final class KeyFilter {
             return (words[getWordIndex(hash)] & 1L << hash) == 0;
         }
         return false;
+    }
+
+    /** Returns the keys' set of {@link Fingerprints}, which nobody may modify; null if they are too many. */
+    long @Nullable [] findFingerprints() {
+        return fingerprints;
     }
 
     private static long countSamples(Collection<?> keys) {

@@ -39,10 +39,6 @@ final class Prefilter {
     private static final int MIN_PROBED_LENGTH = 256;
     private static final long[] ZEROS = new long[4096];
 
-    /** Shared between the jobs that use one pattern, so nobody may modify the array. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Anchors(int @Nullable [] indexes) {}
-
     private record Cut(Expression lead, Set<Prefix> anchors, double attemptRate) {}
 
     private final long[] masks = new long[LAST_ENTRY + 1];
@@ -52,7 +48,11 @@ final class Prefilter {
     /** One of them holds at each anchor. Empty if they are too many or too frequent. */
     private final Probe[] probes;
 
+    private final List<Prefix> prefixes;
+    private volatile @Nullable List<GramIndex.Gram> grams;
+
     private Prefilter(CharacterSet[][] buckets, List<Prefix> anchors, Expression lead) {
+        prefixes = anchors;
         Probe[] distinct = anchors.stream().map(Probe::create).distinct().toArray(Probe[]::new);
         boolean areSelective = distinct.length <= MAX_PROBE_COUNT
                 && Arrays.stream(distinct).mapToDouble(Probe::estimateFrequency).sum() <= MAX_PROBE_FREQUENCY;
@@ -152,14 +152,31 @@ final class Prefilter {
 
     /** Returns every index at which an anchor may start, in order; null where only {@link #findAnchor} applies. */
     int @Nullable [] listAnchors(String text) {
-        return probes.length == 0 || text.length() < MIN_PROBED_LENGTH
-                ? null
-                : SharedCalls.computeOnce(this, text, () -> new Anchors(probeText(text)))
-                        .indexes();
+        if (text.length() < MIN_PROBED_LENGTH) {
+            return null;
+        }
+        return RoundCache.findAnchors() instanceof SharedAnchors shared
+                ? shared.listAnchors(this, text)
+                : probeText(text);
     }
 
-    private int @Nullable [] probeText(String text) {
-        if (!(AsciiBuffer.loadText(text) instanceof AsciiBuffer buffer)) {
+    /** What a search of this pattern alone costs, in probes. */
+    int getProbeCost() {
+        return probes.length == 0 ? MAX_PROBE_COUNT : probes.length;
+    }
+
+    List<GramIndex.Gram> getGrams() {
+        List<GramIndex.Gram> known = grams;
+        if (known == null) {
+            known = GramIndex.listGrams(prefixes);
+            grams = known;
+        }
+        return known;
+    }
+
+    /** As {@link #listAnchors}, for this pattern alone. */
+    int @Nullable [] probeText(String text) {
+        if (probes.length == 0 || !(AsciiBuffer.loadText(text) instanceof AsciiBuffer buffer)) {
             return null;
         }
         byte[] bytes = buffer.getBytes();
@@ -194,7 +211,7 @@ final class Prefilter {
         return Arrays.copyOf(anchors, anchorCount);
     }
 
-    private boolean matchesWindow(String text, int start) {
+    boolean matchesWindow(String text, int start) {
         long excludedBuckets = 0;
         for (int offset = 0; offset < WINDOW; offset++) {
             char character = start + offset < text.length() ? text.charAt(start + offset) : 0;

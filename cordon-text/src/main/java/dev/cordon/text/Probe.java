@@ -1,5 +1,8 @@
 package dev.cordon.text;
 
+import static dev.cordon.text.AsciiBuffer.EACH_BYTE;
+import static dev.cordon.text.AsciiBuffer.HIGH_BITS;
+
 import dev.cordon.text.Prefixes.Prefix;
 import java.util.Comparator;
 import java.util.List;
@@ -10,9 +13,6 @@ import java.util.stream.IntStream;
  * is written on words of 8 characters, in a loop that the JIT compiler vectorizes.
  */
 record Probe(Test first, Test second, Test third, Test fourth) {
-    private static final long EACH_BYTE = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x8080808080808080L;
-
     private static final int TEST_COUNT = 4;
     private static final int ASCII_BITS = 0x7f;
     private static final String LETTERS_BY_FREQUENCY = "etaoinsrhldcumfpgwybvkxjqz";

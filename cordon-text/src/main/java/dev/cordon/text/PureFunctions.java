@@ -52,6 +52,8 @@ final class PureFunctions implements Opcodes {
     /** The closure in order of discovery. A method's index replaces its name, so that copies in other jobs agree. */
     private final List<Member> members = new ArrayList<>();
 
+    private final List<String> tableNames = new ArrayList<>();
+
     private boolean hasLoop;
     private boolean readsTable;
     /** A copy of a table would expose its elements, which are not proven immutable. */
@@ -122,8 +124,15 @@ final class PureFunctions implements Opcodes {
         return !(readsTable && copiesCollection);
     }
 
-    private static void writeInstruction(AbstractInsnNode instruction, MethodVisitor output) {
-        if (!(instruction instanceof LineNumberNode || instruction instanceof FrameNode)) {
+    /** A table's number replaces its name, which differs between the copies of a class that jobs send to the untrusted pool. */
+    private void writeInstruction(AbstractInsnNode instruction, MethodVisitor output) {
+        if (instruction instanceof FieldInsnNode field && field.owner.equals(root.name)) {
+            if (!tableNames.contains(field.name + field.desc)) {
+                tableNames.add(field.name + field.desc);
+            }
+            output.visitFieldInsn(
+                    field.getOpcode(), "Closure", "f" + tableNames.indexOf(field.name + field.desc), field.desc);
+        } else if (!(instruction instanceof LineNumberNode || instruction instanceof FrameNode)) {
             instruction.accept(output);
         }
     }
@@ -168,20 +177,20 @@ final class PureFunctions implements Opcodes {
                 .orElse(null);
     }
 
-    private static boolean hasInitializer(ClassNode node) {
+    static boolean hasInitializer(ClassNode node) {
         return !node.superName.equals("java/lang/Object")
                 || !node.interfaces.isEmpty()
                 || node.methods.stream().anyMatch(method -> method.name.equals("<clinit>"));
     }
 
+    static boolean isConstantLocale(FieldInsnNode field) {
+        return CONSTANT_FIELD.matcher(field.owner + "." + field.name).matches();
+    }
+
     private static boolean isPure(MethodNode method, AbstractInsnNode instruction) {
         return switch (instruction) {
             case MethodInsnNode call -> isPureCall(call);
-            case FieldInsnNode field ->
-                field.getOpcode() == GETSTATIC
-                        && CONSTANT_FIELD
-                                .matcher(field.owner + "." + field.name)
-                                .matches();
+            case FieldInsnNode field -> field.getOpcode() == GETSTATIC && isConstantLocale(field);
             case InvokeDynamicInsnNode dynamic ->
                 dynamic.bsm.getOwner().equals("java/lang/invoke/StringConcatFactory")
                         && dynamic.desc.matches("\\(([ZBCSIJFD]|Ljava/lang/String;)*\\).*");

@@ -29,7 +29,8 @@ final class ResultTable {
     private long resultCount;
     private boolean disabled;
 
-    private record TokenList(ArrayList<?> tokens) {}
+    /** A function's {@code ArrayList}. A bare {@link Tokens} is the result of a cut, and stands for an array. */
+    private record TokenList(Tokens tokens) {}
 
     /** A result that is the argument itself. It answers only for that object, since another may be a literal. */
     private record Unchanged(String argument) {}
@@ -73,7 +74,10 @@ final class ResultTable {
             return tokens.clone();
         }
         if (stored instanceof TokenList list) {
-            return list.tokens().clone();
+            return new ArrayList<>(list.tokens());
+        }
+        if (stored instanceof Tokens tokens) {
+            return tokens.getAllStrings().clone();
         }
         if (stored instanceof Unchanged unchanged) {
             return unchanged.argument() == argument ? argument : null;
@@ -89,21 +93,37 @@ final class ResultTable {
         }
     }
 
-    /**
-     * Returns the tokens of {@code text}, which the caller must not modify; null if it cannot be cut, has one token, or
-     * the budget is spent.
-     */
-    String @Nullable [] getTokens(String text, Supplier<SeparatorClass> separators, boolean dropsTrailingEmpty) {
-        if (results.get(text) instanceof String[] tokens) {
+    /** As {@link #findResult}, if the next logged call had the object {@code argument}. The result must be immutable. */
+    @Nullable
+    Object findNextResult(@Nullable String argument) {
+        Object stored = shortCalls.findResultByIdentity(argument);
+        hitCount += stored == null ? 0 : 1;
+        return stored;
+    }
+
+    /** Returns a function's stored list for a long {@code argument}, or null. */
+    @Nullable
+    Tokens findView(String argument, boolean countsHit) {
+        if (!(results.get(argument) instanceof TokenList list)) {
+            return null;
+        }
+        hitCount += countsHit ? 1 : 0;
+        return list.tokens();
+    }
+
+    /** Returns the stored tokens of {@code text}, or those of {@code cut}; null if there is none or one, or the budget is spent. */
+    @Nullable
+    Tokens getTokens(String text, Supplier<@Nullable Tokens> cut) {
+        if (results.get(text) instanceof Tokens tokens) {
             hitCount++;
             return tokens;
         }
-        String[] tokens = cache.hasBudget() ? separators.get().cutPieces(text, dropsTrailingEmpty) : null;
+        Tokens tokens = cache.hasBudget() ? cut.get() : null;
         // The JDK returns an uncut text itself, which may be a literal.
-        if (tokens == null || tokens.length == 1) {
+        if (tokens == null || tokens.size() == 1) {
             return null;
         }
-        cache.chargeBytes((long) TOKEN_BYTES * tokens.length + text.length());
+        cache.chargeBytes((long) TOKEN_BYTES * tokens.size() + text.length());
         putResult(text, tokens);
         return tokens;
     }
@@ -120,14 +140,10 @@ final class ResultTable {
                 yield string;
             }
             case Double _, Float _, Character _ -> result;
-            case Prefilter.Anchors anchors -> {
-                cache.chargeBytes(anchors.indexes() == null ? 0 : (long) Integer.BYTES * anchors.indexes().length);
-                yield anchors;
-            }
             case String[] array -> chargeTokens(argument, Arrays.asList(array)) ? array.clone() : null;
             case ArrayList<?> list
             when list.getClass() == ArrayList.class ->
-                chargeTokens(argument, list) ? new TokenList(new ArrayList<>(list)) : null;
+                chargeTokens(argument, list) ? new TokenList(new Tokens(list.toArray(new String[0]))) : null;
             default -> null;
         };
     }

@@ -19,6 +19,7 @@ public final class RoundCache implements AutoCloseable {
 
     private final Map<Object, ResultTable> tables = new HashMap<>();
     private @Nullable ResultTable lastTable;
+    private final SharedAnchors anchors = new SharedAnchors(this);
     private long usedBytes;
     private int turnIndex;
     private boolean hasLongText;
@@ -52,6 +53,7 @@ public final class RoundCache implements AutoCloseable {
     /** Drops all results, and returns about how many bytes they took. */
     public long endRound() {
         tables.values().forEach(ResultTable::clearResults);
+        anchors.clearTexts();
         long byteCount = usedBytes;
         usedBytes = 0;
         return byteCount;
@@ -69,6 +71,25 @@ public final class RoundCache implements AutoCloseable {
             table = cache.loadTable(operation);
         }
         return table == null || table.isDisabled() ? null : table;
+    }
+
+    /** For a search of a long text; returns null without a cache. */
+    static @Nullable SharedAnchors findAnchors() {
+        RoundCache cache = ACTIVE.get();
+        if (cache == null) {
+            return null;
+        }
+        cache.hasLongText = true;
+        return cache.anchors;
+    }
+
+    /** Returns the table of {@code operation} if the current turn has used no other since; otherwise null. */
+    static @Nullable ResultTable findLastTable(Object operation) {
+        return ACTIVE.get() instanceof RoundCache cache
+                        && cache.lastTable instanceof ResultTable table
+                        && table.operation == operation
+                ? table
+                : null;
     }
 
     private @Nullable ResultTable loadTable(Object operation) {

@@ -1,6 +1,8 @@
 package dev.cordon.text;
 
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,13 +13,14 @@ final class SeparatorClass {
     private static final Pattern ONE_CLASS = Pattern.compile(
             "(\\\\[dDwWsSt.|]|\\\\p\\{\\w+}|[ \\t,;:/_-]|\\[\\^?(?:[^\\[\\]\\\\^]|\\\\[^Qc]){1,200}])(\\+?)");
 
-    /** The bytes that stand for a wide character while a text is cut. */
-    private static final byte WIDE_MEMBER = (byte) 0x80;
+    private static final int MAX_CACHED_COUNT = 64;
+    private static final Map<String, SeparatorClass> BY_DELIMITERS = new ConcurrentHashMap<>();
 
-    private static final byte WIDE_OTHER = (byte) 0x81;
+    /** 1 for a separator, by ASCII character. */
+    private final byte[] separators = new byte[CharacterSet.SIZE];
 
-    /** 1 for a separator, by unsigned byte. */
-    private final byte[] separators = new byte[256];
+    /** The separators, or with {@link EmptyPieces#NONE} the other characters. */
+    private final ByteRanges marked;
 
     private final IntPredicate isMember;
     private final EmptyPieces emptyPieces;
@@ -58,7 +61,7 @@ final class SeparatorClass {
         for (int character = 0; character < CharacterSet.SIZE; character++) {
             separators[character] = (byte) (isMember.test(character) ? 1 : 0);
         }
-        separators[WIDE_MEMBER & 0xff] = 1;
+        marked = new ByteRanges(character -> (separators[character] == 1) != (emptyPieces == EmptyPieces.NONE));
         this.isMember = isMember;
         this.emptyPieces = emptyPieces;
     }
@@ -74,37 +77,43 @@ final class SeparatorClass {
 
     /** Splits as a {@code StringTokenizer} with these {@code delimiters} does. */
     static SeparatorClass fromDelimiters(String delimiters) {
-        return new SeparatorClass(character -> delimiters.indexOf(character) >= 0, EmptyPieces.NONE);
+        if (BY_DELIMITERS.size() >= MAX_CACHED_COUNT) {
+            BY_DELIMITERS.clear();
+        }
+        return BY_DELIMITERS.computeIfAbsent(
+                delimiters, key -> new SeparatorClass(character -> key.indexOf(character) >= 0, EmptyPieces.NONE));
     }
 
     /** As {@link String#split} with a limit of 0 if {@code dropsTrailingEmpty}, and else of -1; null if {@link AsciiBuffer} refuses the text. */
-    @SuppressWarnings("deprecation") // That constructor widens bytes without a charset, and is right for ASCII.
-    String @Nullable [] cutPieces(String text, boolean dropsTrailingEmpty) {
+    @Nullable
+    Tokens cutPieces(String text, boolean dropsTrailingEmpty) {
         AsciiBuffer buffer = AsciiBuffer.loadText(text);
         if (buffer == null) {
             return null;
         }
-        int endCount = findPieceEnds(buffer, text);
-        if (endCount == 1 && (!text.isEmpty() || keepsEmptyPiece(0, 1))) {
-            return new String[] {text};
+        long[] bits = markCharacters(buffer, text);
+        if (emptyPieces == EmptyPieces.NONE) {
+            return new Tokens(text, ByteRanges.listRuns(bits), buffer.getWideCount() == 0);
         }
-        byte[] bytes = buffer.getBytes();
-        int[] ends = buffer.getIndexes();
-        String[] pieces = new String[endCount];
+        bits[bits.length - 1] |= 1L << text.length();
+        int[] ends = ByteRanges.listBits(bits);
+        int endCount = ends.length;
+        if (endCount == 1) {
+            return new Tokens(new String[] {text});
+        }
+        int[] bounds = new int[2 * endCount];
         int count = 0;
         for (int index = 0, start = 0; index < endCount; start = ends[index++] + 1) {
-            if (ends[index] > start) {
-                pieces[count++] = buffer.getWideCount() == 0
-                        ? new String(bytes, 0, start, ends[index] - start)
-                        : text.substring(start, ends[index]);
-            } else if (keepsEmptyPiece(index, endCount)) {
-                pieces[count++] = "";
+            if (ends[index] > start || emptyPieces == EmptyPieces.ALL || index == 0 || index == endCount - 1) {
+                bounds[count++] = start;
+                bounds[count++] = ends[index];
             }
         }
-        while (dropsTrailingEmpty && count > 0 && pieces[count - 1].isEmpty()) {
-            count--;
+        while (dropsTrailingEmpty && count > 0 && bounds[count - 2] == bounds[count - 1]) {
+            count -= 2;
         }
-        return count == endCount ? pieces : Arrays.copyOf(pieces, count);
+        return new Tokens(
+                text, count == bounds.length ? bounds : Arrays.copyOf(bounds, count), buffer.getWideCount() == 0);
     }
 
     /** Whether the pattern matches each longest run of its characters. */
@@ -132,31 +141,13 @@ final class SeparatorClass {
         return text.length();
     }
 
-    private boolean keepsEmptyPiece(int index, int endCount) {
-        return emptyPieces == EmptyPieces.ALL
-                || (emptyPieces == EmptyPieces.OUTER && (index == 0 || index == endCount - 1));
-    }
-
-    /** Writes the index of each separator, then the length, to the buffer's indexes, and returns their count. */
-    private int findPieceEnds(AsciiBuffer buffer, String text) {
-        int length = text.length();
-        byte[] bytes = buffer.getBytes();
+    private long[] markCharacters(AsciiBuffer buffer, String text) {
+        long[] bits = marked.markMembers(buffer, text.length());
         for (int ordinal = 0; ordinal < buffer.getWideCount(); ordinal++) {
             int index = buffer.getWideIndex(ordinal);
-            bytes[index] = isMember.test(text.charAt(index)) ? WIDE_MEMBER : WIDE_OTHER;
+            boolean isMarked = isMember.test(text.charAt(index)) != (emptyPieces == EmptyPieces.NONE);
+            bits[index / Long.SIZE] = bits[index / Long.SIZE] & ~(1L << index) | (isMarked ? 1L << index : 0);
         }
-        int[] ends = buffer.getIndexes();
-        byte[] table = separators;
-        int count = 0;
-        // No branch depends on a character, since word lengths are unpredictable.
-        for (int index = 0; index < length; index++) {
-            ends[count] = index;
-            count += table[bytes[index] & 0xff];
-        }
-        ends[count] = length;
-        for (int ordinal = 0; ordinal < buffer.getWideCount(); ordinal++) {
-            bytes[buffer.getWideIndex(ordinal)] = 0;
-        }
-        return count + 1;
+        return bits;
     }
 }

@@ -1,5 +1,6 @@
 package dev.cordon.text;
 
+import java.util.ArrayList;
 import java.util.Locale;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,44 @@ public final class SharedCalls {
                 : null;
     }
 
+    /** As {@link #findResult} for a primitive result, if this call is the next one of an earlier job. */
+    public static @Nullable Object findNextResult(String function, @Nullable String argument) {
+        return RoundCache.findLastTable(function) instanceof ResultTable table ? table.findNextResult(argument) : null;
+    }
+
+    /** As {@link #findResult} for a list, which the caller must only read. */
+    public static @Nullable Object findView(String function, @Nullable String argument) {
+        return argument != null && findTable(function, argument) instanceof ResultTable table
+                ? table.findView(argument, true)
+                : null;
+    }
+
+    /** Returns what {@link #findView} does, or else {@code result}, which the function has just returned. */
+    public static @Nullable Object replaceWithView(
+            @Nullable Object result, String function, @Nullable String argument) {
+        return argument != null
+                        && findTable(function, argument) instanceof ResultTable table
+                        && table.findView(argument, false) instanceof Tokens view
+                ? view
+                : result;
+    }
+
+    /** Returns, as a read-only list, the result of the tokenizer with a {@link CharacterMapping}; null where it must run. */
+    public static @Nullable Object cutView(String mapping, @Nullable String text) {
+        if (text == null || text.length() < RoundCache.MIN_LONG_TEXT_LENGTH) {
+            return null;
+        }
+        CharacterMapping operation = CharacterMapping.getMapping(mapping);
+        return RoundCache.findTable(operation, text) instanceof ResultTable table
+                ? table.getTokens(text, () -> operation.cutTokens(text))
+                : operation.cutTokens(text);
+    }
+
+    /** As {@link #cutView}, but returns the caller's own list. */
+    public static @Nullable Object cutList(String mapping, @Nullable String text) {
+        return cutView(mapping, text) instanceof Tokens tokens ? new ArrayList<>(tokens) : null;
+    }
+
     /** Returns {@code realArgument} if there is one, so that a shared result holds no placeholder. */
     public static @Nullable String selectArgument(@Nullable String realArgument, @Nullable String argument) {
         return realArgument != null ? realArgument : argument;
@@ -42,13 +81,14 @@ public final class SharedCalls {
     public static String toLowerCase(String text, Locale locale) {
         return text.length() < RoundCache.MIN_LONG_TEXT_LENGTH
                 ? text.toLowerCase(locale)
-                : computeOnce(new LowerCase(locale), text, () -> text.toLowerCase(locale));
+                : computeOnce(new LowerCase(locale), text, () -> TextCalls.toLowerCase(text, locale));
     }
 
-    /** Returns the tokens that a {@code StringTokenizer} gives, which must not be modified; null if they are not shared. */
-    public static String @Nullable [] findTokens(String text, String delimiters) {
+    /** Returns the tokens that a {@code StringTokenizer} gives; null if they are not shared. */
+    public static @Nullable Tokens findTokens(String text, String delimiters) {
         return findTable(new Tokenization(delimiters), text) instanceof ResultTable table
-                ? table.getTokens(text, () -> SeparatorClass.fromDelimiters(delimiters), false)
+                ? table.getTokens(
+                        text, () -> SeparatorClass.fromDelimiters(delimiters).cutPieces(text, false))
                 : null;
     }
 

@@ -54,6 +54,7 @@ public final class Substitutions implements Opcodes {
                     replaceBuilder(instruction);
                 }
             }
+            CharacterTests.replaceSearches(node.name, method);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.cordon.text;
 
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,10 @@ public final class TextCalls {
     private static final int MIN_CUT_LENGTH = 512;
 
     private static final int MAX_SCANNED_LENGTH = 12;
+
+    private static final int MIN_CONVERTED_LENGTH = 128;
+    /** Only in these does {@link String#toLowerCase} have rules of its own. */
+    private static final Set<String> LANGUAGES_WITH_CASE_RULES = Set.of("tr", "az", "lt");
 
     private TextCalls() {}
 
@@ -41,6 +47,32 @@ public final class TextCalls {
         return Integer.numberOfTrailingZeros(matches) | (matches - 1 >> 31);
     }
 
+    /** Returns 0 if {@code character} is in the constant {@code members}, whose {@link CharacterSet} follows, and else -1. */
+    public static int testMember(String members, int character, long low, long high) {
+        if (character >>> 7 != 0) {
+            return -1;
+        }
+        long bits = low ^ ((low ^ high) & -(character >> 6));
+        return (int) (bits >>> character & 1) - 1;
+    }
+
+    /** Converts a long ASCII text eight characters at a time. */
+    @SuppressWarnings("deprecation") // That constructor widens bytes without a charset, and is right for ASCII.
+    static String toLowerCase(String text, Locale locale) {
+        if (text.length() < MIN_CONVERTED_LENGTH
+                || !hasPlainCaseRules(locale)
+                || !(AsciiBuffer.loadText(text) instanceof AsciiBuffer buffer)
+                || buffer.getWideCount() > 0) {
+            return text.toLowerCase(locale);
+        }
+        String result = new String(buffer.copyLowerCase(text.length()), 0, 0, text.length());
+        return result.equals(text) ? text : result;
+    }
+
+    static boolean hasPlainCaseRules(Locale locale) {
+        return !LANGUAGES_WITH_CASE_RULES.contains(locale.getLanguage());
+    }
+
     public static boolean matches(String text, String regex) {
         PatternProfile profile = PatternProfile.compile(regex);
         return mayMatch(profile, text) && profile.pattern.matcher(text).matches();
@@ -60,8 +92,8 @@ public final class TextCalls {
         boolean isLiteral = replacement != null && replacement.indexOf('$') < 0 && replacement.indexOf('\\') < 0;
         if (isLiteral
                 && profile.getAnalysis(text).separators() instanceof SeparatorClass separators
-                && separators.cutPieces(text, false) instanceof String[] pieces) {
-            return pieces.length == 1 ? text : String.join(replacement, pieces);
+                && separators.cutPieces(text, false) instanceof Tokens pieces) {
+            return pieces.size() == 1 ? text : String.join(replacement, pieces.getAllStrings());
         }
         if (!isLiteral) {
             return mayMatch(profile, text) ? profile.pattern.matcher(text).replaceAll(replacement) : text;
@@ -80,6 +112,37 @@ public final class TextCalls {
     }
 
     public static String[] split(String text, String regex, int limit) {
+        return toArray(splitText(text, regex, limit, false));
+    }
+
+    public static String[] split(Pattern pattern, CharSequence text, int limit) {
+        return toArray(splitLazily(pattern, text, limit));
+    }
+
+    /** Returns the pieces as an array or as {@link Tokens}. */
+    public static Object splitLazily(String text, String regex, int limit) {
+        return splitText(text, regex, limit, text.length() >= MIN_CUT_LENGTH);
+    }
+
+    /** Returns the pieces as an array or as {@link Tokens}. */
+    public static Object splitLazily(Pattern pattern, CharSequence text, int limit) {
+        return text instanceof String string
+                ? splitByPattern(pattern, PatternProfile.getProfile(pattern), string, limit)
+                : pattern.split(text, limit);
+    }
+
+    /** Returns the tokens that a {@code StringTokenizer} gives; null if {@code text} is short, or {@link AsciiBuffer} refuses it. */
+    public static @Nullable Tokens cutTokens(String text, String delimiters) {
+        return text.length() >= MIN_CUT_LENGTH
+                ? SeparatorClass.fromDelimiters(delimiters).cutPieces(text, false)
+                : null;
+    }
+
+    private static String[] toArray(Object pieces) {
+        return pieces instanceof Tokens tokens ? tokens.getAllStrings().clone() : (String[]) pieces;
+    }
+
+    private static Object splitText(String text, String regex, int limit, boolean prefersTokens) {
         // String.split handles one plain or escaped character without a pattern.
         boolean isOneCharacter = regex.length() == 1
                 || (regex.length() == 2 && regex.charAt(0) == '\\' && !Character.isLetterOrDigit(regex.charAt(1)));
@@ -87,47 +150,33 @@ public final class TextCalls {
             return text.split(regex, limit);
         }
         PatternProfile profile = PatternProfile.compile(regex);
-        String[] shared = findSharedPieces(profile, text, limit);
-        if (shared != null) {
+        if (!isOneCharacter || prefersTokens) {
+            return splitByPattern(profile.pattern, profile, text, limit);
+        }
+        return findSharedPieces(profile, text, limit) instanceof Object shared ? shared : text.split(regex, limit);
+    }
+
+    private static Object splitByPattern(Pattern pattern, PatternProfile profile, String text, int limit) {
+        if (findSharedPieces(profile, text, limit) instanceof Object shared) {
             return shared;
         }
-        return isOneCharacter ? text.split(regex, limit) : split(profile.pattern, profile, text, limit);
-    }
-
-    public static String[] split(Pattern pattern, CharSequence text, int limit) {
-        if (!(text instanceof String string)) {
-            return pattern.split(text, limit);
+        if (limit <= 0
+                && profile.getAnalysis(text).separators() instanceof SeparatorClass separators
+                && separators.cutPieces(text, limit == 0) instanceof Tokens pieces) {
+            return pieces;
         }
-        PatternProfile profile = PatternProfile.getProfile(pattern);
-        String[] shared = findSharedPieces(profile, string, limit);
-        return shared != null ? shared : split(pattern, profile, string, limit);
+        return pattern.split(text, limit);
     }
 
-    /** Returns the tokens that a {@code StringTokenizer} gives; null if {@code text} is short, or {@link AsciiBuffer} refuses it. */
-    public static String @Nullable [] cutTokens(String text, String delimiters) {
-        return text.length() >= MIN_CUT_LENGTH
-                ? SeparatorClass.fromDelimiters(delimiters).cutPieces(text, false)
-                : null;
-    }
-
-    private static String @Nullable [] findSharedPieces(PatternProfile profile, String text, int limit) {
+    private static @Nullable Object findSharedPieces(PatternProfile profile, String text, int limit) {
         if (limit > 0
                 || !(SharedCalls.findTable(new Split(profile, limit == 0), text) instanceof ResultTable table)
                 || !(profile.getAnalysis(text).separators() instanceof SeparatorClass separators)) {
             return null;
         }
-        return table.getTokens(text, () -> separators, limit == 0) instanceof String[] tokens
-                ? tokens.clone()
+        return table.getTokens(text, () -> separators.cutPieces(text, limit == 0)) instanceof Tokens tokens
+                ? tokens
                 : SharedCalls.computeOnce(table.operation, text, () -> profile.pattern.split(text, limit));
-    }
-
-    private static String[] split(Pattern pattern, PatternProfile profile, String text, int limit) {
-        if (limit <= 0
-                && profile.getAnalysis(text).separators() instanceof SeparatorClass separators
-                && separators.cutPieces(text, limit == 0) instanceof String[] pieces) {
-            return pieces;
-        }
-        return pattern.split(text, limit);
     }
 
     private static boolean mayMatch(PatternProfile profile, String text) {

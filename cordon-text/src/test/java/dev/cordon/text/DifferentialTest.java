@@ -100,6 +100,40 @@ class DifferentialTest {
     }
 
     @Test
+    void agreesWhenThePatternsOfARoundShareOneScan() {
+        List<Pattern> patterns = new ArrayList<>();
+        while (patterns.size() < PATTERN_COUNT / 30) {
+            try {
+                Pattern pattern = Pattern.compile(
+                        generateRegex(1)
+                                + pick(new String[] {"ab", "a-", "c"})
+                                + pick(ATOMS)
+                                + "b".repeat(random.nextInt(3)),
+                        random.nextBoolean() ? Pattern.CASE_INSENSITIVE : 0);
+                if (analyzeNow(pattern).prefilter() instanceof Prefilter filter
+                        && !filter.getGrams().isEmpty()) {
+                    patterns.add(pattern);
+                }
+            } catch (PatternSyntaxException _) {
+                // The next pattern takes its place.
+            }
+        }
+        for (int start = 0; start + 20 <= patterns.size(); start += 20) {
+            try (RoundCache cache = RoundCache.open()) {
+                for (int round = 0; round < 40; round++) {
+                    String text = NON_ASCII.matcher(generateLongText()).replaceAll(round % 8 == 0 ? "$0" : "");
+                    // Some patterns join late.
+                    for (Pattern pattern : patterns.subList(start, start + Math.min(20, 15 + round))) {
+                        cache.beginTurn();
+                        compareFindLoop(pattern, text);
+                    }
+                    cache.endRound();
+                }
+            }
+        }
+    }
+
+    @Test
     void splitsReplacesAndFindsSeparatorClasses() throws Exception {
         for (String regex : List.of(
                 "\\s+", "\\W+", "\\W", "[^a-z]+", "[ab]", "\\p{Punct}+", " +", "[\\s\\]]+", "\\p{L}+", "[é ]")) {

@@ -124,8 +124,8 @@ class RoundCacheTest {
                     int limit = random.nextInt(4) - 1;
                     assertThat(TextCalls.split(text, regex, limit)).isEqualTo(text.split(regex, limit));
                 }
-                if (SharedCalls.findTokens(text, " ,é") instanceof String[] tokens) {
-                    assertThat(List.<Object>of((Object[]) tokens))
+                if (SharedCalls.findTokens(text, " ,é") instanceof Tokens tokens) {
+                    assertThat(List.<Object>copyOf(tokens))
                             .isEqualTo(Collections.list(new StringTokenizer(text, " ,é")));
                 }
             }

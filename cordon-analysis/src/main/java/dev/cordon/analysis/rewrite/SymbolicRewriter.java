@@ -7,6 +7,7 @@ import dev.cordon.bytecode.ClassHierarchy;
 import dev.cordon.text.FunctionSharing;
 import dev.cordon.text.Substitutions;
 import dev.cordon.text.TextRewriter;
+import dev.cordon.text.TokenLoops;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +42,19 @@ public final class SymbolicRewriter {
 
     private byte[] createClassFile(String internalName) {
         ClassNode node = Objects.requireNonNull(code.readClass(internalName));
-        FunctionSharing sharing =
-                new FunctionSharing(node, name -> code.findClassFile(name) == null ? null : code.readClass(name));
         // The guards of containers know only the library's own collections and builders.
-        if (!runtime.allowsContainers()) {
+        FunctionSharing sharing = new FunctionSharing(
+                node,
+                name -> code.findClassFile(name) == null ? null : code.readClass(name),
+                !runtime.allowsContainers());
+        if (runtime.allowsContainers()) {
+            guardClass(node);
+        } else {
             Substitutions.substituteClasses(node);
+            TokenLoops loops = new TokenLoops(node, runtime::createGuardCall);
+            guardClass(node);
+            loops.insertSkips();
         }
-        guardClass(node);
         sharing.wrapFunctions(
                 runtime.createGuardCall("findRealString", Bridges.getDescriptor(String.class, String.class)));
         for (MethodNode method : node.methods) {

@@ -8,11 +8,14 @@ import java.util.List;
 
 /**
  * Runs the jobs of one block. Those that work on long text map it in <em>rounds</em> of a few rows, one job after
- * another, so that a row's tokens are cut once and stay in the processor's cache. Any other job runs to its end at once.
+ * another, so that a row's tokens are cut once and need little memory. Any other job runs to its end at once.
  */
 public final class Interleaver {
-    /** The shared results of a round should fit the second-level cache. */
-    private static final long ROUND_BYTES = 256 << 10;
+    /**
+     * Half of the cache's budget. Each turn misses the processor's cache on its job's own objects, which costs more than
+     * reading shared results from memory in order; see journal/token-loops.md.
+     */
+    private static final long ROUND_BYTES = 4 << 20;
 
     private static final int MAX_ROUND_ROW_COUNT = 1024;
     private static final long MAX_OUTPUT_BYTES =

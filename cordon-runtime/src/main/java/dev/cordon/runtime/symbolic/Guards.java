@@ -15,12 +15,14 @@ import dev.cordon.runtime.symbolic.term.Placeholders;
 import dev.cordon.runtime.symbolic.term.RowScope;
 import dev.cordon.runtime.symbolic.term.Term;
 import dev.cordon.runtime.symbolic.term.TextTest;
+import dev.cordon.text.Tokens;
 import java.lang.reflect.Array;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringTokenizer;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.hadoop.io.LongWritable;
@@ -142,6 +144,27 @@ public final class Guards {
 
     public static int getLength(Object[] array) {
         return SplitResult.find(array) instanceof SplitResult result ? result.getLength() : array.length;
+    }
+
+    /** {@link String#split}, for a caller that passes the result only to {@link #countPieces} and {@link #getPiece}. */
+    public static Object splitLazily(String string, String regex, int limit) {
+        return SplitModels.splitLazily(string, regex, limit);
+    }
+
+    public static Object splitLazily(Pattern pattern, CharSequence text, int limit) {
+        return SplitModels.splitLazily(pattern, text, limit);
+    }
+
+    public static int countPieces(Object pieces) {
+        return pieces instanceof Tokens tokens ? tokens.size() : getLength((Object[]) pieces);
+    }
+
+    /** As a model, it may return a placeholder. */
+    @Model(owners = "dev/cordon/runtime/symbolic/Guards", use = Model.Use.EVERY_CALL)
+    public static String getPiece(Object pieces, int index) {
+        return pieces instanceof String[] array
+                ? array[translateIndex(array, index)]
+                : ((Tokens) pieces).getElement(index);
     }
 
     /** Tests a relation of {@link Comparisons} between the length of {@code object} and {@code bound}. */

@@ -25,8 +25,7 @@ public final class SplitModels {
     @Model
     public static @Nullable String[] split(String string, String regex, int limit) {
         String realRegex = Guards.materialize(regex);
-        return SplitResult.trySplit(Placeholders.findTerm(string), realRegex, false, limit)
-                        instanceof SplitResult result
+        return trySplit(string, realRegex, limit) instanceof SplitResult result
                 ? result.getMarker()
                 : TextCalls.split(Guards.materialize(string), realRegex, limit);
     }
@@ -38,12 +37,36 @@ public final class SplitModels {
 
     @Model
     public static @Nullable String[] split(Pattern pattern, CharSequence text, int limit) {
-        return pattern.flags() == 0
-                        && SplitResult.trySplit(Placeholders.findTerm(text), pattern.pattern(), false, limit)
-                                instanceof SplitResult result
+        return trySplit(pattern, text, limit) instanceof SplitResult result
                 ? result.getMarker()
-                : TextCalls.split(
-                        pattern, (CharSequence) Objects.requireNonNull(Guards.materialize((Object) text)), limit);
+                : TextCalls.split(pattern, materializeText(text), limit);
+    }
+
+    static Object splitLazily(String string, String regex, int limit) {
+        String realRegex = Guards.materialize(regex);
+        return trySplit(string, realRegex, limit) instanceof SplitResult result
+                ? result.getMarker()
+                : TextCalls.splitLazily(Guards.materialize(string), realRegex, limit);
+    }
+
+    static Object splitLazily(Pattern pattern, CharSequence text, int limit) {
+        return trySplit(pattern, text, limit) instanceof SplitResult result
+                ? result.getMarker()
+                : TextCalls.splitLazily(pattern, materializeText(text), limit);
+    }
+
+    private static @Nullable SplitResult trySplit(String string, String realRegex, int limit) {
+        return SplitResult.trySplit(Placeholders.findTerm(string), realRegex, false, limit);
+    }
+
+    private static @Nullable SplitResult trySplit(Pattern pattern, CharSequence text, int limit) {
+        return pattern.flags() == 0
+                ? SplitResult.trySplit(Placeholders.findTerm(text), pattern.pattern(), false, limit)
+                : null;
+    }
+
+    private static CharSequence materializeText(CharSequence text) {
+        return (CharSequence) Objects.requireNonNull(Guards.materialize((Object) text));
     }
 
     @Model(owners = "org/apache/hadoop/util/StringUtils")

@@ -4,13 +4,15 @@ import dev.cordon.runtime.symbolic.term.Placeholders;
 import dev.cordon.runtime.symbolic.term.RowScope;
 import dev.cordon.text.SharedCalls;
 import dev.cordon.text.TextCalls;
+import dev.cordon.text.TokenCursor;
+import dev.cordon.text.Tokens;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.StringTokenizer;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces {@link StringTokenizer} in job code. Its overrides return real strings, so library code may hold it. */
-public final class SymbolicTokenizer extends StringTokenizer {
+public final class SymbolicTokenizer extends StringTokenizer implements TokenCursor {
     /** A job that reads this many tokens probably reads all, which are cut faster at once. */
     private static final int TOKEN_COUNT_BEFORE_CUT = 24;
 
@@ -18,7 +20,7 @@ public final class SymbolicTokenizer extends StringTokenizer {
     private final String text;
     private final long rowSerial;
     /** The tokens of a real string, if they are shared or were cut at once. The superclass is then behind. */
-    private String @Nullable [] tokens;
+    private @Nullable Tokens tokens;
 
     /** Null when only the superclass can find the tokens. */
     private @Nullable String cutDelimiters;
@@ -51,7 +53,7 @@ public final class SymbolicTokenizer extends StringTokenizer {
     @Override
     public boolean hasMoreTokens() {
         if (tokens != null) {
-            return position < tokens.length;
+            return position < tokens.size();
         }
         return findPieces() instanceof SplitResult result ? result.hasLengthAbove(position) : super.hasMoreTokens();
     }
@@ -77,7 +79,7 @@ public final class SymbolicTokenizer extends StringTokenizer {
     @Override
     public int countTokens() {
         if (tokens != null) {
-            return tokens.length - position;
+            return tokens.size() - position;
         }
         return findPieces() instanceof SplitResult result ? result.getLength() - position : super.countTokens();
     }
@@ -102,10 +104,10 @@ public final class SymbolicTokenizer extends StringTokenizer {
             }
             return token;
         }
-        if (position == tokens.length) {
+        if (position == tokens.size()) {
             throw new NoSuchElementException();
         }
-        return tokens[position++];
+        return tokens.getElement(position++);
     }
 
     @Nullable
@@ -116,7 +118,18 @@ public final class SymbolicTokenizer extends StringTokenizer {
         return pieces;
     }
 
-    int getPosition() {
+    @Override
+    public @Nullable Tokens findTokens() {
+        return tokens;
+    }
+
+    @Override
+    public int getPosition() {
         return position;
+    }
+
+    @Override
+    public void skipTokens(int count) {
+        position += count;
     }
 }

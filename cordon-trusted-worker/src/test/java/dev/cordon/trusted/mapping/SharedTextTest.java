@@ -49,7 +49,7 @@ class SharedTextTest {
             "x-ray",
             "a".repeat(23),
             "a".repeat(24));
-    private static final List<String> WIDE_WORDS = List.of("Café", "İSTANBUL", "\ud83d\ude00", "ΟΔΟΣ");
+    private static final List<String> WIDE_WORDS = List.of("Café", "\u212aind", "İSTANBUL", "\ud83d\ude00", "ΟΔΟΣ");
 
     @ParameterizedTest
     @ValueSource(ints = {8, 25})
