@@ -1,5 +1,6 @@
 package dev.cordon.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,7 +22,7 @@ public record StrayQuotes(char delimiter, boolean isPadded, int columnCount) {
      * @param laterFieldCount the fields of its record after it
      */
     public boolean enclosesRecords(String field, int earlierFieldCount, int laterFieldCount) {
-        List<String> lines = List.of(field.split("[\\r\\n]+", -1));
+        List<String> lines = splitLines(field);
         if (columnCount == 1 || lines.size() == 1) {
             return false;
         }
@@ -46,6 +47,21 @@ public record StrayQuotes(char delimiter, boolean isPadded, int columnCount) {
             }
         }
         return completesOuterRecords ? delimiterCount >= Math.max(1, mismatchCount) : recordCount > mismatchCount;
+    }
+
+    /** Splits at each run of line terminators. A pattern would take most of the time of reading a note. */
+    private static List<String> splitLines(String field) {
+        String text = field.replace('\r', '\n');
+        List<String> lines = new ArrayList<>();
+        int start = 0;
+        for (int end = text.indexOf('\n'); end >= 0; end = text.indexOf('\n', start)) {
+            if (end > start || start == 0) {
+                lines.add(text.substring(start, end));
+            }
+            start = end + 1;
+        }
+        lines.add(text.substring(start));
+        return lines;
     }
 
     /** A writer that doubles the quotes within a field leaves no stray ones. An inner line's empty string is no such quote. */

@@ -189,7 +189,7 @@ final class ColumnEncoder {
                 continue;
             }
             hasOuterWhitespace |= (data[offset] & 0xFF) <= ' ' || (data[end - 1] & 0xFF) <= ' ';
-            for (; offset < end; offset += Long.BYTES) {
+            for (offset = skipPlainText(offset, end); offset < end; offset += Long.BYTES) {
                 long word = end - offset >= Long.BYTES ? (long) LONGS.get(data, offset) : readTail(offset, end);
                 highBits |= word;
                 quotes |= findByte(word, '"');
@@ -205,6 +205,20 @@ final class ColumnEncoder {
                 quotes != 0,
                 delimiter >= 0 && delimiters != 0,
                 lineBreaks != 0);
+    }
+
+    /** Skips whole words of printable ASCII without a quote or the delimiter. */
+    private int skipPlainText(int offset, int end) {
+        long delimiters = (delimiter & 0x7F) * ONES;
+        int index = offset;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long word = (long) LONGS.get(data, index);
+            // With its second bit flipped, a quote is the only printable character up to a space.
+            if (((word | ((word ^ (2 * ONES)) - (' ' + 1) * ONES) | ((word ^ delimiters) - ONES)) & (ONES << 7)) != 0) {
+                break;
+            }
+        }
+        return index;
     }
 
     /** Fewer than eight bytes, padded with copies of the first. */

@@ -16,6 +16,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SanitizedBlockTest {
     private static final List<IntFunction<String>> COLUMNS = List.of(
@@ -75,6 +76,24 @@ class SanitizedBlockTest {
         assertThat(block.getColumn(1).getUnscaledValues()).startsWith(-1000, -631, -262);
         assertThat(block.getFacts(2)).isEqualTo(new ColumnFacts(false, false, false, false, false, false, false));
         assertThat(block.getFacts(3)).isEqualTo(new ColumnFacts(false, true, false, true, false, false, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(chars = {'é', '"', ',', '\n', '\r', '\t'})
+    void factsShowACharacterAtEveryOffset(char character) {
+        ColumnFacts expected = new ColumnFacts(
+                false,
+                character != 'é',
+                false,
+                false,
+                character == '"',
+                character == ',',
+                character == '\n' || character == '\r');
+        for (int offset = 1; offset < 20; offset++) {
+            String field = "w".repeat(offset) + character + "w".repeat(20 - offset);
+            assertThat(SanitizedBlock.open(encode(1, List.of(_ -> field))).getFacts(0))
+                    .isEqualTo(expected);
+        }
     }
 
     @ParameterizedTest

@@ -1,104 +1,182 @@
 package dev.cordon.ingest.label;
 
-import dev.cordon.ingest.label.text.NormalizedText;
+import static dev.cordon.ingest.table.ByteSearch.readWord;
+
 import dev.cordon.ingest.table.RecordParser;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A direct-mapped cache of short fields in which a search found no match. Most columns repeat a few values, and each is
- * then searched once in a batch. Fields are compared byte for byte.
+ * An open-addressing table of short fields in which a search found no match. Most columns repeat their values, and each is
+ * then searched once. Fields are compared byte for byte. A full table is emptied.
  */
 final class CleanFields {
-    private static final int KEY_WORDS = 4;
-    private static final int SLOT_BITS = 12;
+    private static final int MIN_SLOT_BITS = 10;
+    private static final int MAX_SLOT_BITS = 16;
     private static final int MAX_FIELD_BYTES = 256;
+    private static final int MAX_TAIL_BYTES = 1 << 20;
+    private static final int MAX_OWN_KEY_COUNT = 1 << 17;
+    private static final int HEAD_BYTES = 2 * Long.BYTES;
 
-    /** The key, then the tag, then the signature. */
-    private static final int SLOT_WORDS = KEY_WORDS + 2;
+    /** The first 16 bytes; the signature; and the tail's offset, the condition's number and the tag. */
+    private static final int SLOT_WORDS = 4;
 
-    private final long[] slots = new long[SLOT_WORDS << SLOT_BITS];
-    private final @Nullable Condition[] conditions = new Condition[1 << SLOT_BITS];
-    /** The bytes after the key, for the fields that have any. */
-    private final byte[] @Nullable [] tails = new byte[1 << SLOT_BITS][];
+    private static final int TAG_BITS = 12;
+    private static final int CONDITION_BITS = 20;
 
-    private final long[] key = new long[KEY_WORDS];
+    /** A condition's number is its index plus one. */
+    private final List<Condition> conditions = new ArrayList<>();
 
-    /** One more than twice the length, plus one in a public column; 0 for a field that is too long. */
-    private long tag;
+    private int slotBits = MIN_SLOT_BITS;
+    private long[] slots = new long[SLOT_WORDS << MIN_SLOT_BITS];
+    private int size;
+    private int ownKeyCount;
 
-    private int slotIndex;
-    private byte[] data = {};
-    private int tailStart;
-    private int end;
+    /** The bytes after the first 16 of each field. */
+    private byte[] tails = new byte[MAX_FIELD_BYTES];
+
+    private int tailsSize;
+    private int selectedSlot;
+    private long[] hashes = {};
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private long prefetchedSum;
 
     /**
-     * A search that met entries may end otherwise in another column, or for a subject that has one of {@code ownKeys}.
+     * A search that met entries may end otherwise for a subject that has one of {@code ownKeys}.
+     *
+     * @param columnIndex the only column in which the field is known to be clean, or -1 for all of its class
      */
     @SuppressWarnings("ArrayRecordComponent")
     record Condition(int columnIndex, long[] ownKeys) {}
 
-    /** Selects the field for the other methods, and returns whether it is cached. */
-    boolean selectField(RecordParser record, int field, boolean isPublic) {
-        int length = record.getFieldLength(field);
-        if (length > MAX_FIELD_BYTES) {
-            tag = 0;
-            return false;
+    static boolean isCacheable(RecordParser record, int field) {
+        return record.getFieldLength(field) <= MAX_FIELD_BYTES;
+    }
+
+    /** Hashes the fields of {@code record}, and loads their slots together, so that the cache misses overlap. */
+    void prefetchFields(RecordParser record, boolean[] isPublic) {
+        if (hashes.length != isPublic.length) {
+            hashes = new long[isPublic.length];
         }
-        tag = 2L * length + (isPublic ? 2 : 1);
+        byte[] data = record.getFieldData();
+        for (int field = 0; field < hashes.length; field++) {
+            int start = record.getFieldStart(field);
+            int length = record.getFieldLength(field);
+            hashes[field] = length > MAX_FIELD_BYTES ? 0 : hashField(data, start, start + length, isPublic[field]);
+        }
+        long sum = 0;
+        for (long hash : hashes) {
+            sum += slots[getHomeSlot(hash) + 3];
+        }
+        prefetchedSum = sum;
+    }
+
+    private static long hashField(byte[] data, int start, int end, boolean isPublic) {
+        long hash = hashWord(computeTag(end - start, isPublic), readWord(data, start, end));
+        for (int position = start + Long.BYTES; position < end; position += Long.BYTES) {
+            hash = hashWord(hash, readWord(data, position, end));
+        }
+        return hash;
+    }
+
+    private int getHomeSlot(long hash) {
+        return SLOT_WORDS * (int) (hash >>> (Long.SIZE - slotBits));
+    }
+
+    /**
+     * Selects a {@link #isCacheable cacheable} field for the getters, and returns whether it is cached.
+     *
+     * @param isPrefetched whether {@code record} is that of the last {@link #prefetchFields}
+     */
+    boolean selectField(RecordParser record, int field, boolean isPublic, boolean isPrefetched) {
+        byte[] data = record.getFieldData();
         int start = record.getFieldStart(field);
-        data = record.getFieldData();
-        tailStart = start + KEY_WORDS * Long.BYTES;
-        end = start + length;
-        int wordCount = Math.min(KEY_WORDS, (length + Long.BYTES - 1) / Long.BYTES);
-        long hash = tag;
-        for (int word = 0; word < wordCount; word++) {
-            key[word] = NormalizedText.readWord(data, start + word * Long.BYTES, end);
-            hash = hashWord(hash, key[word]);
+        int end = start + record.getFieldLength(field);
+        long tag = computeTag(end - start, isPublic);
+        long first = readWord(data, start, end);
+        long second = readWord(data, Math.min(start + Long.BYTES, end), end);
+        long hash = isPrefetched ? hashes[field] : hashField(data, start, end, isPublic);
+        long[] table = slots;
+        for (int slot = getHomeSlot(hash); ; slot = (slot + SLOT_WORDS) & (table.length - 1)) {
+            long state = table[slot + 3];
+            long difference =
+                    (table[slot] ^ first) | (table[slot + 1] ^ second) | (state ^ tag) << (Long.SIZE - TAG_BITS);
+            if (state == 0 || (difference == 0 && (end - start <= HEAD_BYTES || hasTail(state, data, start, end)))) {
+                selectedSlot = slot;
+                return state != 0;
+            }
         }
-        for (int position = tailStart; position < end; position += Long.BYTES) {
-            hash = hashWord(hash, NormalizedText.readWord(data, position, end));
-        }
-        slotIndex = (int) (hash >>> (Long.SIZE - SLOT_BITS));
-        int slot = SLOT_WORDS * slotIndex;
-        long difference = slots[slot + KEY_WORDS] ^ tag;
-        for (int word = 0; word < wordCount; word++) {
-            difference |= slots[slot + word] ^ key[word];
-        }
-        return difference == 0
-                && (end <= tailStart
-                        || (tails[slotIndex] instanceof byte[] tail
-                                && Arrays.equals(tail, 0, tail.length, data, tailStart, end)));
+    }
+
+    private boolean hasTail(long state, byte[] data, int start, int end) {
+        int offset = (int) (state >>> Integer.SIZE);
+        return Arrays.equals(tails, offset, offset + end - start - HEAD_BYTES, data, start + HEAD_BYTES, end);
+    }
+
+    private static long computeTag(int length, boolean isPublic) {
+        return 2L * length + (isPublic ? 2 : 1);
     }
 
     private static long hashWord(long hash, long word) {
         return (Long.rotateLeft(hash, 29) ^ word) * 0x9E3779B97F4A7C15L;
     }
 
-    /** The cached field's {@link OwnValues#computeSignature}. */
+    /** The cached field's {@link OwnValues#addToSignature signature}. */
     long getSignature() {
-        return slots[SLOT_WORDS * slotIndex + KEY_WORDS + 1];
+        return slots[selectedSlot + 2];
     }
 
     /** Null if the cached field is clean in every column of its class, and for every subject. */
     @Nullable
     Condition getCondition() {
-        return conditions[slotIndex];
+        int number = (int) slots[selectedSlot + 3] >>> TAG_BITS;
+        return number == 0 ? null : conditions.get(number - 1);
     }
 
-    boolean isCacheable() {
-        return tag != 0;
-    }
-
-    /** Caches the selected field, which {@link #isCacheable}, with the combined {@code signature} of its spellings. */
-    void addField(long signature, @Nullable Condition condition) {
-        int slot = SLOT_WORDS * slotIndex;
-        System.arraycopy(key, 0, slots, slot, KEY_WORDS);
-        slots[slot + KEY_WORDS] = tag;
-        slots[slot + KEY_WORDS + 1] = signature;
-        conditions[slotIndex] = condition;
-        if (end > tailStart) {
-            tails[slotIndex] = Arrays.copyOfRange(data, tailStart, end);
+    /** Caches the selected field, with the {@code signature} of all its spellings. */
+    void addField(RecordParser record, int field, boolean isPublic, long signature, @Nullable Condition condition) {
+        byte[] data = record.getFieldData();
+        int start = record.getFieldStart(field);
+        int end = start + record.getFieldLength(field);
+        if (condition != null) {
+            conditions.add(condition);
+            ownKeyCount += 1 + condition.ownKeys().length;
         }
+        long conditionNumber = condition == null ? 0 : conditions.size();
+        size += slots[selectedSlot + 3] == 0 ? 1 : 0;
+        slots[selectedSlot] = readWord(data, start, end);
+        slots[selectedSlot + 1] = readWord(data, Math.min(start + Long.BYTES, end), end);
+        slots[selectedSlot + 2] = signature;
+        slots[selectedSlot + 3] = (long) tailsSize << (CONDITION_BITS + TAG_BITS)
+                | conditionNumber << TAG_BITS
+                | computeTag(end - start, isPublic);
+        if (end - start > HEAD_BYTES) {
+            if (tailsSize + MAX_FIELD_BYTES > tails.length) {
+                tails = Arrays.copyOf(tails, 2 * tails.length);
+            }
+            System.arraycopy(data, start + HEAD_BYTES, tails, tailsSize, end - start - HEAD_BYTES);
+            tailsSize += end - start - HEAD_BYTES;
+        }
+        if (size > 1 << (slotBits - 1)
+                || tailsSize + MAX_FIELD_BYTES > MAX_TAIL_BYTES
+                || ownKeyCount > MAX_OWN_KEY_COUNT) {
+            slotBits = Math.min(MAX_SLOT_BITS, slotBits + 2);
+            clear();
+        }
+    }
+
+    void clear() {
+        if (slots.length == SLOT_WORDS << slotBits) {
+            Arrays.fill(slots, 0);
+        } else {
+            slots = new long[SLOT_WORDS << slotBits];
+        }
+        conditions.clear();
+        size = 0;
+        ownKeyCount = 0;
+        tailsSize = 0;
     }
 }

@@ -9,7 +9,7 @@ import dev.cordon.ingest.label.entry.Entries;
 import dev.cordon.ingest.label.record.Exclusion;
 import dev.cordon.ingest.label.record.LabelReader;
 import dev.cordon.ingest.label.record.LabeledValue;
-import dev.cordon.ingest.label.text.Escapes;
+import dev.cordon.ingest.label.text.Folding;
 import dev.cordon.ingest.label.text.NormalizedText;
 import dev.cordon.ingest.label.text.Subject;
 import dev.cordon.ingest.table.RecordParser;
@@ -48,10 +48,11 @@ public final class Labeler {
     private final NormalizedText text = new NormalizedText();
     private final LabeledValue value;
     private final OwnValues ownValues = new OwnValues();
-    private final CleanFields cleanFields = new CleanFields();
+    private final CleanFields cleanFields;
     private final Map<Match, Integer> fieldCountsByMatch = new HashMap<>();
     private final int[] withheldFields;
     private final boolean[] isWithheld;
+    private final boolean[] isPublic;
     private final @Nullable WithholdingReason[] reasons;
     private final int minimumWeight;
     private final long[] keptPositions;
@@ -60,10 +61,12 @@ public final class Labeler {
 
     private record Match(int columnIndex, String words) {}
 
-    private Labeler(Records records, Dictionary dictionary, long[] keptPositions) {
+    private Labeler(Records records, Dictionary dictionary, long[] keptPositions, SearchCache cache) {
         this.keptPositions = keptPositions;
         schema = records.schema();
-        matcher = new ValueMatcher(dictionary);
+        cache.selectContext(schema, dictionary);
+        cleanFields = cache.cleanFields;
+        matcher = new ValueMatcher(dictionary, cache.absentPrefixes);
         labels = new LabelReader(records);
         record = labels.record;
         value = new LabeledValue(schema, text);
@@ -73,6 +76,10 @@ public final class Labeler {
         withheldFields = new int[schema.getColumnCount()];
         reasons = new WithholdingReason[schema.getColumnCount()];
         isWithheld = new boolean[schema.getColumnCount()];
+        isPublic = new boolean[schema.getColumnCount()];
+        for (int index = 0; index < isPublic.length; index++) {
+            isPublic[index] = schema.getColumn(index).isPublic();
+        }
         minimumWeight = IntStream.range(0, schema.getColumnCount())
                 .mapToObj(schema::getColumn)
                 .mapToInt(column -> column.isSensitive() ? SENSITIVE_FIELD_WEIGHT : 0)
@@ -81,13 +88,14 @@ public final class Labeler {
 
     /** @throws InvalidInputException when a record shows that the file cannot be labeled */
     public static RecordLabels labelRecords(Records records, Dictionary dictionary) throws InvalidInputException {
-        return labelRecords(records, dictionary, new long[0]);
+        return labelRecords(records, dictionary, new long[0], new SearchCache());
     }
 
     /** Also withholds the {@link KeptFields#listPositions keptPositions}. */
-    public static RecordLabels labelRecords(Records records, Dictionary dictionary, long[] keptPositions)
+    public static RecordLabels labelRecords(
+            Records records, Dictionary dictionary, long[] keptPositions, SearchCache cache)
             throws InvalidInputException {
-        Labeler labeler = new Labeler(records, dictionary, keptPositions);
+        Labeler labeler = new Labeler(records, dictionary, keptPositions, cache);
         int preambleBytes = records.skipPreamble(records.createParser());
         if (preambleBytes > 0) {
             labeler.addExcludedRecord(preambleBytes, Exclusion.HEADER);
@@ -137,6 +145,7 @@ public final class Labeler {
             addExcludedRecord(length, exclusion != null ? exclusion : Exclusion.IRREGULAR_JSON);
             return;
         }
+        cleanFields.prefetchFields(record, isPublic);
         collectOwnValues();
         findReasons();
         int withheldCount = 0;
@@ -263,15 +272,19 @@ public final class Labeler {
 
     private @Nullable WithholdingReason findReason(RecordParser fields, int index, int columnIndex) {
         Schema.Column column = schema.getColumn(columnIndex);
-        if (!cleanFields.selectField(fields, index, column.isPublic())
+        if (!CleanFields.isCacheable(fields, index)
+                || !cleanFields.selectField(fields, index, column.isPublic(), fields == record)
                 || (cleanFields.getCondition() instanceof CleanFields.Condition condition
-                        && (condition.columnIndex() != columnIndex
+                        && ((condition.columnIndex() >= 0 && condition.columnIndex() != columnIndex)
                                 || matcher.hasOwnValue(subject, condition.ownKeys())))) {
             return searchField(fields, index, columnIndex);
         }
-        if (!ownValues.mayOccurIn(cleanFields.getSignature(), column.isPublic())) {
-            return null;
-        }
+        return ownValues.mayOccurIn(cleanFields.getSignature(), column.isPublic())
+                ? searchOwnValues(fields, index, column)
+                : null;
+    }
+
+    private @Nullable WithholdingReason searchOwnValues(RecordParser fields, int index, Schema.Column column) {
         text.setText(fields, index);
         do {
             if (ownValues.occursIn(text, column.isPublic())) {
@@ -288,7 +301,7 @@ public final class Labeler {
                 : ValueMatcher.Scope.SCAN;
         text.setText(fields, index);
         long signature = 0;
-        boolean hasFoundEntry = false;
+        boolean isCacheable = CleanFields.isCacheable(fields, index);
         matcher.clearOwnKeys();
         do {
             if (ownValues.occursIn(text, column.isPublic())) {
@@ -304,17 +317,19 @@ public final class Labeler {
             if (!column.isPublic() && !patterns.isEmpty() && matchesPattern(fields, index)) {
                 return WithholdingReason.PATTERN;
             }
-            if (cleanFields.isCacheable()) {
-                hasFoundEntry |= matcher.hasFoundEntry();
-                signature |= OwnValues.computeSignature(text);
+            if (isCacheable) {
+                signature = OwnValues.addToSignature(signature, text);
             }
         } while (text.decodeEscapes());
         if (text.isUndecodable()) {
             return WithholdingReason.UNDECODABLE;
         }
-        if (cleanFields.isCacheable()) {
-            cleanFields.addField(
-                    signature, hasFoundEntry ? new CleanFields.Condition(columnIndex, matcher.copyOwnKeys()) : null);
+        if (isCacheable) {
+            long[] ownKeys = matcher.copyOwnKeys();
+            CleanFields.Condition condition = ownKeys.length > 0 || matcher.dependsOnColumn()
+                    ? new CleanFields.Condition(matcher.dependsOnColumn() ? columnIndex : -1, ownKeys)
+                    : null;
+            cleanFields.addField(fields, index, column.isPublic(), signature, condition);
         }
         return null;
     }
@@ -326,7 +341,7 @@ public final class Labeler {
     private boolean matchesPattern(RecordParser fields, int index) {
         String spelling = text.isDecoded() ? text.getSpelling() : fields.getFieldText(index);
         return matchesPattern(spelling, text.isAscii())
-                || (!text.isAscii() && matchesPattern(Escapes.foldUnicode(spelling), false));
+                || (!text.isAscii() && matchesPattern(Folding.foldUnicode(spelling), false));
     }
 
     private boolean matchesPattern(String spelling, boolean isAscii) {

@@ -5,16 +5,22 @@ import dev.cordon.ingest.label.text.Identifiers;
 import dev.cordon.ingest.label.text.NormalizedText;
 import dev.cordon.ingest.label.text.PersonNames;
 import dev.cordon.ingest.label.text.Reading;
+import dev.cordon.ingest.table.ByteSearch;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
-/** The labeled values of one record, behind a filter of their first two bytes. */
+/** The labeled values of one record, behind a filter of their first three bytes. */
 final class OwnValues {
     /** In a signature, stands for a number that may hold another or be held by one. */
-    private static final long LONG_NUMBER_BIT = 1;
+    private static final long LONG_NUMBER_BIT = 1 << 4;
+
+    /** The lowest bits of a signature hold the text's length, up to this. */
+    private static final int MAX_SIGNATURE_LENGTH = 15;
+
+    private static final int PREFIX_LENGTH = 3;
+    private static final int FILTER_BITS = 13;
 
     /** The digits of a shorter code, such as E11.9, are a measurement of too many notes. */
     private static final int MIN_SERIAL_DIGITS = 4;
@@ -26,12 +32,16 @@ final class OwnValues {
     private final PrefixIndex<Value> values =
             new PrefixIndex<>(Value::bytes, Comparator.comparing(Value::publicFields));
     private final PrefixIndex<byte[]> longNumbers = new PrefixIndex<>(Function.identity(), (_, _) -> 0);
-    private final long[] filter = new long[64];
+    private final long[] filter = new long[(1 << FILTER_BITS) / Long.SIZE];
 
-    private long signature;
+    /** By a text's length: the bits of the values that are no longer. */
+    private final long[] signatures = new long[MAX_SIGNATURE_LENGTH + 1];
 
-    /** As {@link #signature}, for the values that count in a public field. */
-    private long publicSignature;
+    /** As {@link #signatures}, for the values that count in a public field. */
+    private final long[] publicSignatures = new long[MAX_SIGNATURE_LENGTH + 1];
+
+    /** Whether a value is shorter than {@link #PREFIX_LENGTH}. */
+    private boolean hasShortValue;
 
     /**
      * The public fields in which a value counts; in a scan field, every value does. Short values equal public ones by
@@ -98,8 +108,9 @@ final class OwnValues {
         values.clear();
         longNumbers.clear();
         Arrays.fill(filter, 0);
-        signature = 0;
-        publicSignature = 0;
+        Arrays.fill(signatures, 0);
+        Arrays.fill(publicSignatures, 0);
+        hasShortValue = false;
     }
 
     /** Adds a field's current spelling, its significant digits, and the words of a name. */
@@ -143,19 +154,28 @@ final class OwnValues {
     }
 
     private void addBytes(byte[] bytes, boolean isNumber, boolean isSubject, boolean hasSign, boolean isPart) {
+        // A word of a name may consist of lost letters or apostrophes.
+        if (bytes.length == 0) {
+            return;
+        }
         PublicFields publicFields = isPart
                 ? PublicFields.NONE
                 : isSubject ? PublicFields.ALL : choosePublicFields(bytes.length, isNumber, hasSign);
         values.addElement(new Value(bytes, publicFields));
-        int bit = getFilterBit(bytes.length == 1 ? bytes[0] & 0xFF : bytes[0] & 0xFF | (bytes[1] & 0xFF) << 8);
+        int bit = getFilterBit(ByteSearch.readWord(bytes, 0, bytes.length), Math.min(bytes.length, PREFIX_LENGTH));
         filter[bit >> 6] |= 1L << bit;
-        long bits = 1L << bit;
-        if (bytes.length >= NormalizedText.IDENTIFIER_DIGITS && isNumber) {
+        hasShortValue |= bytes.length < PREFIX_LENGTH;
+        long bits = getSignatureBit(bit, bytes.length);
+        boolean isLongNumber = bytes.length >= NormalizedText.IDENTIFIER_DIGITS && isNumber;
+        if (isLongNumber) {
             longNumbers.addElement(bytes);
             bits |= LONG_NUMBER_BIT;
         }
-        signature |= bits;
-        publicSignature |= publicFields == PublicFields.NONE ? 0 : bits;
+        long publicBits = publicFields == PublicFields.NONE ? 0 : bits;
+        for (int length = Math.min(bytes.length, MAX_SIGNATURE_LENGTH); length <= MAX_SIGNATURE_LENGTH; length++) {
+            signatures[length] |= bits;
+            publicSignatures[length] |= publicBits;
+        }
     }
 
     private static PublicFields choosePublicFields(int length, boolean isNumber, boolean hasSign) {
@@ -168,84 +188,127 @@ final class OwnValues {
         return length == 2 ? PublicFields.WITH_WORD : PublicFields.WITH_WORD_OR_EQUAL;
     }
 
-    /** Summarizes a text for {@link #mayOccurIn}, with one bit for the start of each token. */
-    static long computeSignature(NormalizedText text) {
+    /** Adds a spelling to the summary of a text for {@link #mayOccurIn}, which has bits for the start of each token. */
+    static long addToSignature(long signature, NormalizedText text) {
         long bits = text.countDigits(0, text.getTokenCount()) > NormalizedText.IDENTIFIER_DIGITS ? LONG_NUMBER_BIT : 0;
         for (int token = 0; token < text.getTokenCount(); token++) {
-            bits |= 1L << getFilterBit(text.getBigram(text.getTokenStart(token))) | 1L << getTailBit(text, token);
-            bits |= text.isPadded(token) ? 1L << getFilterBit(text.getBigram(text.getUnpaddedStart(token))) : 0;
+            bits |= computeSignatureBits(text, token, text.getTokenStart(token));
+            bits |= text.isPadded(token) ? computeSignatureBits(text, token, text.getUnpaddedStart(token)) : 0;
+        }
+        return bits
+                | (signature & ~MAX_SIGNATURE_LENGTH)
+                | Math.clamp(text.getLength(), (int) signature & MAX_SIGNATURE_LENGTH, MAX_SIGNATURE_LENGTH);
+    }
+
+    /** A value that is shorter than a prefix ends with a token. */
+    private static long computeSignatureBits(NormalizedText text, int token, int start) {
+        long bits = 0;
+        int minLength = Math.min(text.getTokenStart(token + 1) - start, PREFIX_LENGTH);
+        for (int length = minLength; length <= PREFIX_LENGTH && start + length <= text.getLength(); length++) {
+            bits |= getSignatureBit(getFilterBit(text.getWindow(start), length), length);
         }
         return bits;
     }
 
     /** Returns false only if {@link #occursIn} would for a text with {@code textSignature}. */
     boolean mayOccurIn(long textSignature, boolean isPublic) {
-        return (textSignature & (isPublic ? publicSignature : signature)) != 0;
+        return (textSignature & (isPublic ? publicSignatures : signatures)[(int) textSignature & MAX_SIGNATURE_LENGTH])
+                != 0;
     }
 
     boolean occursIn(NormalizedText text, boolean isPublic) {
-        int runStart = 0;
-        for (int token = 0; token < text.getTokenCount(); token++) {
-            if ((hasFilterBit(getFilterBit(text.getBigram(text.getTokenStart(token))))
-                            || hasFilterBit(getTailBit(text, token))
-                            || text.isPadded(token))
-                    && occursAt(text, token, isPublic)) {
+        if (signatures[Math.min(text.getLength(), MAX_SIGNATURE_LENGTH)] == 0) {
+            return false;
+        }
+        for (int token = findCandidate(text, 0); token < text.getTokenCount(); token = findCandidate(text, token + 1)) {
+            if (occursAt(text, token, isPublic)) {
                 return true;
             }
-            if (!text.isNumber(token)) {
-                runStart = token + 1;
-            } else if ((token + 1 == text.getTokenCount() || !text.isNumber(token + 1))
-                    && containsLongNumber(text, runStart, token + 1)) {
+        }
+        for (int index = 0, runStart = 0; index < text.getNumberCount(); index++) {
+            int token = text.getNumberToken(index);
+            runStart = token > 0 && text.isNumber(token - 1) ? runStart : token;
+            if ((text.isPadded(token) && occursUnpaddedAt(text, token, isPublic))
+                    || ((token + 1 == text.getTokenCount() || !text.isNumber(token + 1))
+                            && containsLongNumber(text, runStart, token + 1))) {
                 return true;
             }
         }
         return false;
     }
 
+    /** The first token from {@code firstToken} on at which a value may start, or the number of tokens. */
+    private int findCandidate(NormalizedText text, int firstToken) {
+        int token = firstToken;
+        while (token < text.getTokenCount() && !mayStartAt(text, text.getTokenStart(token))) {
+            token++;
+        }
+        return token;
+    }
+
+    private boolean mayStartAt(NormalizedText text, int start) {
+        long window = text.getWindow(start);
+        return hasFilterBit(window, PREFIX_LENGTH)
+                || (hasShortValue && (hasFilterBit(window, 1) || hasFilterBit(window, 2)));
+    }
+
     private boolean occursAt(NormalizedText text, int token, boolean isPublic) {
-        if (values.anyMatch(
+        return values.anyMatch(
                 text.getBytes(),
                 text.getTokenStart(token),
                 text.getLength(),
                 value -> text.matchesAt(token, value.bytes)
                         ? !isPublic || value.countsIn(text, token)
-                        : !isPublic && value.precedesDigits(text, token))) {
-            return true;
-        }
-        if (!text.isPadded(token)) {
-            return false;
-        }
+                        : !isPublic && value.precedesDigits(text, token));
+    }
+
+    private boolean occursUnpaddedAt(NormalizedText text, int token, boolean isPublic) {
         int start = text.getUnpaddedStart(token);
-        return values.anyMatch(
-                text.getBytes(),
-                start,
-                text.getLength(),
-                value -> text.matchesUnpaddedAt(token, value.bytes) && (!isPublic || value.countsIn(text, token)));
+        return mayStartAt(text, start)
+                && values.anyMatch(
+                        text.getBytes(),
+                        start,
+                        text.getLength(),
+                        value -> text.matchesUnpaddedAt(token, value.bytes)
+                                && (!isPublic || value.countsIn(text, token)));
     }
 
     private boolean containsLongNumber(NormalizedText text, int firstToken, int endToken) {
+        int end = text.getTokenStart(endToken);
         if (text.getLength(firstToken, endToken) <= NormalizedText.IDENTIFIER_DIGITS || longNumbers.isEmpty()) {
             return false;
         }
-        byte[] digits = text.copyTokens(firstToken, endToken);
-        return IntStream.rangeClosed(0, digits.length - NormalizedText.IDENTIFIER_DIGITS)
-                .anyMatch(start -> longNumbers.anyMatch(digits, start, digits.length, number -> {
-                    int end = Math.min(digits.length, start + number.length);
-                    return Arrays.equals(digits, start, end, number, 0, number.length);
-                }));
+        for (int start = text.getTokenStart(firstToken); start <= end - NormalizedText.IDENTIFIER_DIGITS; start++) {
+            if (hasFilterBit(text.getWindow(start), PREFIX_LENGTH)
+                    && startsWithLongNumber(text.getBytes(), start, end)) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private boolean hasFilterBit(int bit) {
+    private boolean startsWithLongNumber(byte[] digits, int start, int end) {
+        return longNumbers.anyMatch(
+                digits,
+                start,
+                end,
+                number -> Arrays.equals(digits, start, Math.min(end, start + number.length), number, 0, number.length));
+    }
+
+    private boolean hasFilterBit(long window, int length) {
+        int bit = getFilterBit(window, length);
         return (filter[bit >> 6] & (1L << bit)) != 0;
     }
 
-    /** The bit of a value that is the token without its leading zeros, which may be a single byte. */
-    private static int getTailBit(NormalizedText text, int token) {
-        int start = text.isPadded(token) ? text.getUnpaddedStart(token) : text.getTokenStart(token);
-        return getFilterBit(text.getBigram(start) & (text.getTokenStart(token + 1) - start == 1 ? 0xFF : 0xFFFF));
+    /** The bit of the first {@code length} bytes of {@code window}. */
+    private static int getFilterBit(long window, int length) {
+        return (((int) window & ((1 << (Byte.SIZE * length)) - 1)) * 0x9E3779B1) >>> (Integer.SIZE - FILTER_BITS);
     }
 
-    private static int getFilterBit(int bigram) {
-        return (bigram * 0x9E3779B1) >>> 20;
+    /** The short values, which few records have, take the 11 bits above {@link #LONG_NUMBER_BIT}, and the others the highest 48. */
+    private static long getSignatureBit(int filterBit, int length) {
+        return length < PREFIX_LENGTH
+                ? LONG_NUMBER_BIT << 1 << (filterBit * 11 >> FILTER_BITS)
+                : Long.MIN_VALUE >>> (filterBit * 48 >> FILTER_BITS);
     }
 }

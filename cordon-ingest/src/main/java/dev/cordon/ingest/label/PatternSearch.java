@@ -1,7 +1,7 @@
 package dev.cordon.ingest.label;
 
 import com.google.common.primitives.Booleans;
-import dev.cordon.ingest.label.text.NormalizedText;
+import dev.cordon.ingest.table.ByteSearch;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -35,20 +35,6 @@ final class PatternSearch {
         filtered = !READS_MORE_CONTEXT.matcher(pattern.pattern()).find();
     }
 
-    /** Skips eight bytes at a time while none is in the range of the starts. The result is a valid index. */
-    private int skipOutsideRange(byte[] bytes, int start) {
-        for (int index = start; ; index += Long.BYTES) {
-            if (index >= bytes.length - Long.BYTES) {
-                return index;
-            }
-            long matches = NormalizedText.matchRange(
-                    NormalizedText.readWord(bytes, index, bytes.length), lowestStart, highestStart);
-            if (matches != 0) {
-                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
-            }
-        }
-    }
-
     boolean occursIn(String text, boolean ascii) {
         matcher.reset(new MeteredText(text));
         try {
@@ -60,8 +46,9 @@ final class PatternSearch {
             }
             byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
             for (int index = 0; index < bytes.length; index++) {
-                index = skipOutsideRange(bytes, index);
-                if (canStart[bytes[index] & 0x7F]
+                index = ByteSearch.findInRange(bytes, index, bytes.length, lowestStart, highestStart);
+                if (index < bytes.length
+                        && canStart[bytes[index] & 0x7F]
                         && matcher.region(index, text.length()).lookingAt()) {
                     return true;
                 }

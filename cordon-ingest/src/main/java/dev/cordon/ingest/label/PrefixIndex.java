@@ -12,10 +12,14 @@ final class PrefixIndex<T> {
     /** So few elements are tested one by one. */
     private static final int MAX_LINEAR_COUNT = 8;
 
+    /** Sorting costs more than this many linear searches. */
+    private static final int MAX_UNSORTED_SEARCHES = 6;
+
     private final List<T> elements = new ArrayList<>();
     private final Function<T, byte[]> keyFunction;
     private final Comparator<T> order;
     private boolean isSorted;
+    private int unsortedSearchCount;
 
     /** @param tieBreaker orders the elements of one key; those that it does not tell apart are duplicates */
     PrefixIndex(Function<T, byte[]> keyFunction, Comparator<T> tieBreaker) {
@@ -34,17 +38,18 @@ final class PrefixIndex<T> {
     void addElement(T element) {
         elements.add(element);
         isSorted = false;
+        unsortedSearchCount = 0;
     }
 
     /** Tests at least the elements whose key is a prefix of {@code text[start, end)}, until one satisfies {@code condition}. */
     boolean anyMatch(byte[] text, int start, int end, Predicate<T> condition) {
-        if (!isSorted && elements.size() > MAX_LINEAR_COUNT) {
+        if (!isSorted && elements.size() > MAX_LINEAR_COUNT && ++unsortedSearchCount > MAX_UNSORTED_SEARCHES) {
             sortElements();
         }
         int low = 0;
         int high = elements.size();
         // The keys from low to high start with the text's first depth bytes.
-        for (int depth = 0; high - low > MAX_LINEAR_COUNT; depth++) {
+        for (int depth = 0; isSorted && high - low > MAX_LINEAR_COUNT; depth++) {
             for (; low < high && getKey(low).length == depth; low++) {
                 if (condition.test(elements.get(low))) {
                     return true;

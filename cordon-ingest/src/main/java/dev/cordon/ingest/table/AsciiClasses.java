@@ -1,6 +1,6 @@
 package dev.cordon.ingest.table;
 
-/** Classifies ASCII without the tables of {@link Character}. Each method returns false for any other value. */
+/** Classifies ASCII without the tables of {@link Character}. No other value is in any class. */
 public final class AsciiClasses {
     private AsciiClasses() {}
 
@@ -18,5 +18,25 @@ public final class AsciiClasses {
 
     public static boolean isLetterOrDigit(int character) {
         return isLetter(character) || isDigit(character);
+    }
+
+    public static int countDigits(String text) {
+        int count = 0;
+        for (int index = 0; index < text.length(); index++) {
+            count += isDigit(text.charAt(index)) ? 1 : 0;
+        }
+        return count;
+    }
+
+    public static boolean hasDigit(String text) {
+        return countDigits(text) > 0;
+    }
+
+    public static boolean isAscii(String text) {
+        int allBits = 0;
+        for (int index = 0; index < text.length(); index++) {
+            allBits |= text.charAt(index);
+        }
+        return allBits < 0x80;
     }
 }

@@ -25,7 +25,7 @@ sealed class DelimitedParser extends RecordParser permits TypedRowParser {
             int start = position;
             boolean quoted = position < limit && bytes[position] == '"';
             int textStart = quoted ? skipQuotedSection(position) : position;
-            position = ByteSearch.findAny(bytes, textStart, limit, delimiter, '"', '\n', '\r');
+            position = ByteSearch.findFieldEnd(bytes, textStart, limit, delimiter);
             if ((quoted && position > textStart) || (position < limit && bytes[position] == '"')) {
                 markMisquoted();
                 position = ByteSearch.findAny(bytes, position, limit, delimiter, delimiter, '\n', '\r');

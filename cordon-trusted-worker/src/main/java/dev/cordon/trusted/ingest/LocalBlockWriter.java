@@ -8,6 +8,7 @@ import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.LabeledRecords;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.label.Labeler;
+import dev.cordon.ingest.label.SearchCache;
 import dev.cordon.ingest.label.dictionary.Dictionary;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.loader.BlockWriter;
@@ -18,8 +19,11 @@ import dev.cordon.storage.BlobClient;
 import dev.cordon.trusted.WorkerContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
@@ -31,6 +35,9 @@ final class LocalBlockWriter implements BlockWriter {
     /** Bounds the memory of the batches being worked on. A block that waits for its replicas holds no permit. */
     private final Semaphore cores;
 
+    /** At most one for each permit of {@link #cores}. The last one used is the likeliest to suit the next batch. */
+    private final Deque<SearchCache> idleCaches;
+
     private final String placementKey;
 
     LocalBlockWriter(WorkerContext context, WorkerDictionary dictionary) {
@@ -38,26 +45,38 @@ final class LocalBlockWriter implements BlockWriter {
                 context.getStorage().blobs(),
                 dictionary,
                 new Semaphore(context.getConfig().threadCount(), true),
+                new ConcurrentLinkedDeque<>(),
                 "");
     }
 
-    private LocalBlockWriter(BlobClient blobs, WorkerDictionary dictionary, Semaphore cores, String placementKey) {
+    private LocalBlockWriter(
+            BlobClient blobs,
+            WorkerDictionary dictionary,
+            Semaphore cores,
+            Deque<SearchCache> idleCaches,
+            String placementKey) {
         this.blobs = blobs;
         this.dictionary = dictionary;
         this.cores = cores;
+        this.idleCaches = idleCaches;
         this.placementKey = placementKey;
     }
 
     /** A writer whose blocks all go to the same workers. */
     BlockWriter withPlacementKey(String key) {
-        return new LocalBlockWriter(blobs, dictionary, cores, key);
+        return new LocalBlockWriter(blobs, dictionary, cores, idleCaches, key);
     }
 
     @Override
     public RecordLabels labelRecords(Records records, String dictionaryIndexHash, long[] keptPositions)
             throws IOException {
         Dictionary current = dictionary.getDictionary(dictionaryIndexHash);
-        return computeOnCore(() -> Labeler.labelRecords(records, current, keptPositions));
+        return computeOnCore(() -> {
+            SearchCache cache = Objects.requireNonNullElseGet(idleCaches.pollFirst(), SearchCache::new);
+            RecordLabels labels = Labeler.labelRecords(records, current, keptPositions, cache);
+            idleCaches.addFirst(cache);
+            return labels;
+        });
     }
 
     @Override

@@ -30,10 +30,13 @@ final class Probes {
     }
 
     /**
-     * Removes the keys that the dictionary's filter rejects, and returns the number that remain. No load or branch
+     * Removes the keys that the dictionary's filter rejects. No load or branch
      * depends on another key's result, so the cache misses of a large filter overlap.
      */
-    int retainCandidates(Dictionary dictionary) {
+    void retainCandidates(Dictionary dictionary) {
+        if (size == 0) {
+            return;
+        }
         dictionary.readFilterWords(keys, size, filterWords);
         int keptCount = 0;
         for (int index = 0; index < size; index++) {
@@ -43,6 +46,9 @@ final class Probes {
             keptCount += Long.numberOfTrailingZeros(Entries.getFilterMask(key) & ~filterWords[index]) / Long.SIZE;
         }
         size = keptCount;
+    }
+
+    int getSize() {
         return size;
     }
 

@@ -42,13 +42,13 @@ final class Runs {
         if (text.getLength() <= minLength || text.isNumber(0, text.getTokenCount())) {
             return null;
         }
-        for (int token = 0; token < text.getTokenCount(); token++) {
-            if (!text.isNumber(token)) {
+        for (int index = 0, end = 0; index < text.getNumberCount(); index++) {
+            int token = text.getNumberToken(index);
+            if (token < end) {
                 continue;
             }
             int first = text.findRunStart(token);
-            int end = text.findRunEnd(token);
-            token = end - 1;
+            end = text.findRunEnd(token);
             if (text.getLength(first, end) < DISTINCTIVE_LENGTH) {
                 continue;
             }
@@ -70,9 +70,10 @@ final class Runs {
     private static @Nullable Match findIdentifierAt(
             NormalizedText text, Dictionary dictionary, int start, int minLength) {
         int maxLength = Math.min(MAX_IDENTIFIER_LENGTH, text.getLength() - start);
-        for (int length = DISTINCTIVE_LENGTH, prefix = length;
-                length <= maxLength && minLength <= maxLength;
-                length++) {
+        if (maxLength < minLength || text.hasOnlyDigits(start, maxLength)) {
+            return null;
+        }
+        for (int length = DISTINCTIVE_LENGTH, prefix = length; length <= maxLength; length++) {
             if (length == prefix) {
                 if (dictionary.getFlags(text.computeMarkerKey(start, prefix)) == 0) {
                     return null;
@@ -80,8 +81,8 @@ final class Runs {
                 prefix *= 2;
             }
             if (length < minLength
-                    || (dictionary.getFlags(text.computeKey(start, length)) & Entries.IDENTIFIER) == 0
-                    || text.hasOnlyDigits(start, length)) {
+                    || text.hasOnlyDigits(start, length)
+                    || (dictionary.getFlags(text.computeKey(start, length)) & Entries.IDENTIFIER) == 0) {
                 continue;
             }
             int first = text.findToken(start);

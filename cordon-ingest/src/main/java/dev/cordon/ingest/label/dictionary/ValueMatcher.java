@@ -68,6 +68,7 @@ public final class ValueMatcher {
     private record Word(long key, int firstToken, int endToken, boolean isAllowed) {}
 
     private final Dictionary dictionary;
+    private final @Nullable AbsentPrefixes absentPrefixes;
     private final boolean hasFirstReleaseEntries;
     private final Probes values = new Probes();
 
@@ -82,7 +83,7 @@ public final class ValueMatcher {
     private Subject subject = Subject.NONE;
     private long columnKey;
     private @Nullable WithholdingReason reason;
-    private boolean hasFoundEntry;
+    private boolean dependsOnColumn;
     private long[] ownKeys = new long[16];
     private int ownKeyCount;
     private int matchFirstToken;
@@ -91,8 +92,15 @@ public final class ValueMatcher {
     /** When set, the search adds each match and goes on. */
     private @Nullable List<String> matches;
 
+    /** Each search reads all entries that its result depends on. */
     public ValueMatcher(Dictionary dictionary) {
+        this(dictionary, null);
+    }
+
+    /** @param absentPrefixes what earlier searches of fields have learned about {@code dictionary} */
+    public ValueMatcher(Dictionary dictionary, @Nullable AbsentPrefixes absentPrefixes) {
         this.dictionary = dictionary;
+        this.absentPrefixes = absentPrefixes;
         hasFirstReleaseEntries = dictionary.getFlags(FIRST_RELEASE_KEY) != 0;
     }
 
@@ -175,31 +183,55 @@ public final class ValueMatcher {
         subject = fieldSubject;
         columnKey = fieldColumnKey;
         reason = null;
-        hasFoundEntry = false;
-        values.clear();
-        markers.clear();
         words.clear();
-        for (int token = 0; token < text.getTokenCount(); token++) {
-            if (text.isNumber(token)
-                    && (containsLongNumber(token) || matchesPaddedNumber(token) || matchesDigits(token))) {
-                return reason;
-            }
-            if (hasFirstReleaseEntries && matchesFirstReleaseValue(token)) {
-                return reason;
-            }
-            addShortProbes(token);
+        if (matchesNumbers()) {
+            return reason;
         }
+        addFirstProbes();
         for (int prefix = DISTINCTIVE_LENGTH; !matchesValues(); prefix *= 2) {
-            int markedCount = markers.retainCandidates(dictionary);
+            int markedCount = markers.getSize();
             if (markedCount == 0) {
                 return matchesName() ? reason : findEmbeddedIdentifier();
             }
+            values.clear();
             markers.clear();
             for (int index = 0; index < markedCount; index++) {
                 addLongProbes(markers.getFirstToken(index), markers.getEndToken(index), 2 * prefix);
             }
+            values.retainCandidates(dictionary);
+            markers.retainCandidates(dictionary);
         }
         return reason;
+    }
+
+    /** Applies the rules for numbers, and that for the first release's values. Returns whether the search ends. */
+    private boolean matchesNumbers() {
+        int count = hasFirstReleaseEntries ? text.getTokenCount() : text.getNumberCount();
+        for (int index = 0; index < count; index++) {
+            int token = hasFirstReleaseEntries ? index : text.getNumberToken(index);
+            if ((text.isNumber(token)
+                            && (containsLongNumber(token) || matchesPaddedNumber(token) || matchesDigits(token)))
+                    || (hasFirstReleaseEntries && matchesFirstReleaseValue(token))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Sets the probes to those short values and first markers of all tokens that pass the dictionary's filter. */
+    private void addFirstProbes() {
+        values.clear();
+        markers.clear();
+        AbsentPrefixes cache = isInField() ? absentPrefixes : null;
+        int count = cache == null ? text.getTokenCount() : cache.findUnknownTokens(text, scope == Scope.PUBLIC);
+        for (int index = 0; index < count; index++) {
+            addShortProbes(cache == null ? index : cache.getToken(index));
+        }
+        values.retainCandidates(dictionary);
+        markers.retainCandidates(dictionary);
+        if (cache != null) {
+            cache.addTokens(values, markers);
+        }
     }
 
     private @Nullable WithholdingReason findEmbeddedIdentifier() {
@@ -207,18 +239,18 @@ public final class ValueMatcher {
         if (scope == Scope.NAME || !(Runs.findIdentifier(text, dictionary, minLength) instanceof Runs.Match match)) {
             return null;
         }
-        hasFoundEntry = true;
         recordMatch(match.firstToken(), match.endToken(), 0);
         return WithholdingReason.DICTIONARY;
     }
 
-    /** Whether the last search met an entry. If not, its result is the same for every subject and column. */
-    public boolean hasFoundEntry() {
-        return hasFoundEntry;
+    /** Whether a search since {@link #clearOwnKeys} may end otherwise in another column of its class. */
+    public boolean dependsOnColumn() {
+        return dependsOnColumn;
     }
 
     public void clearOwnKeys() {
         ownKeyCount = 0;
+        dependsOnColumn = false;
     }
 
     /** The keys of the own values, of whichever subject, that the searches since {@link #clearOwnKeys} have met. */
@@ -298,7 +330,6 @@ public final class ValueMatcher {
                 || dictionary.getFlags(text.computeFirstReleaseKey(token, token + 1)) == 0) {
             return false;
         }
-        hasFoundEntry = true;
         reason = WithholdingReason.DICTIONARY;
         return recordMatch(token, token + 1, 0);
     }
@@ -322,7 +353,6 @@ public final class ValueMatcher {
             }
             long key = text.computeKey(start, size);
             int flags = dictionary.getFlags(key);
-            hasFoundEntry |= flags != 0;
             if (isSubjectValue(key, flags, size < NormalizedText.MIN_DIGITS)) {
                 return reportMatch(WithholdingReason.OWN_SUBJECT, token, end);
             }
@@ -366,7 +396,6 @@ public final class ValueMatcher {
     private boolean matchesDigits(int start, int firstToken, int endToken, boolean isOwnValueOnly) {
         long key = Identifiers.computeDigitsKey(text, start, text.getTokenStart(endToken) - start);
         int flags = scope == Scope.NAME ? 0 : dictionary.getFlags(key);
-        hasFoundEntry |= flags != 0;
         if (isSubjectValue(key, flags, false)) {
             return reportMatch(WithholdingReason.OWN_SUBJECT, firstToken, endToken);
         }
@@ -431,11 +460,9 @@ public final class ValueMatcher {
         return recordMatch(firstToken, endToken, 0);
     }
 
-    /** Looks up and removes the pending values. Returns whether the search ends. */
+    /** Looks up the pending values. Returns whether the search ends. */
     private boolean matchesValues() {
-        int count = values.retainCandidates(dictionary);
-        values.clear();
-        for (int index = 0; index < count; index++) {
+        for (int index = 0; index < values.getSize(); index++) {
             if (matchesKey(values.getKey(index), values.getFirstToken(index), values.getEndToken(index))) {
                 return true;
             }
@@ -473,7 +500,6 @@ public final class ValueMatcher {
         if (flags == 0) {
             return false;
         }
-        hasFoundEntry = true;
         if ((flags & Entries.OWN_VALUE) != 0 && scope != Scope.NAME && !text.isNumber(firstToken)) {
             words.add(new Word(key, firstToken, endToken, (flags & Entries.MARKER) == 0));
         }
@@ -600,8 +626,10 @@ public final class ValueMatcher {
 
     /** The field itself shows that the owner leaves the value unlabeled in the public column that labeled it. */
     private boolean isUnlabeledInItsColumn(long key, int flags) {
-        return (flags & Entries.VALUE) == 0
-                && key == text.computeKey()
-                && dictionary.getFlags(Entries.combineKeys(key, columnKey)) != 0;
+        if ((flags & Entries.VALUE) != 0 || key != text.computeKey()) {
+            return false;
+        }
+        dependsOnColumn = true;
+        return dictionary.getFlags(Entries.combineKeys(key, columnKey)) != 0;
     }
 }

@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import dev.cordon.ingest.label.dictionary.EntrySet;
 import dev.cordon.ingest.label.entry.Entries;
 import dev.cordon.ingest.label.text.NormalizedText;
+import dev.cordon.ingest.label.text.TokenBuffer;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.table.AsciiClasses;
 import dev.cordon.ingest.table.FieldKinds;
@@ -26,12 +27,16 @@ final class ColumnNames {
     private static final CharMatcher NAME_DECORATION = CharMatcher.anyOf("\uFEFF\" ");
     private static final Splitter ANY_DELIMITER = Splitter.on(CharMatcher.anyOf(",;|\t\u0001"));
     private static final int MAX_NAME_BYTES = 256;
+    private static final int TRIGRAM_BITS = 15;
 
     private final Records records;
     private final Schema schema;
     private final EntrySet nameKeys = new EntrySet();
     /** The {@link #computeEnds} of the column names. */
     private final BitSet nameEnds = new BitSet();
+
+    /** Has the {@link #getTrigramBit} of each name. */
+    private final long[] nameTrigrams = new long[(1 << TRIGRAM_BITS) / Long.SIZE];
 
     private final NormalizedText text = new NormalizedText();
 
@@ -44,6 +49,8 @@ final class ColumnNames {
             text.setValue(schema.getColumn(column).name());
             if (text.getTokenCount() > 0) {
                 nameKeys.addEntry(text.computeKey() | Entries.VALUE);
+                int bit = getTrigramBit((int) text.getWindow(0) & 0xFFFFFF);
+                nameTrigrams[bit / Long.SIZE] |= 1L << bit;
             }
         }
     }
@@ -88,14 +95,26 @@ final class ColumnNames {
     int countNames(RecordParser record) {
         int nameCount = 0;
         for (int field = 0; field < record.getFieldCount(); field++) {
-            int length = record.getFieldLength(field);
-            int ends = computeEnds(record.getFieldData(), record.getFieldStart(field), length);
-            if (length > 0 && length <= MAX_NAME_BYTES && (ends == 0 || nameEnds.get(ends))) {
+            if (mayBeName(record.getFieldData(), record.getFieldStart(field), record.getFieldLength(field))) {
                 text.setValue(record, field);
                 nameCount += nameKeys.getFlags(text.computeKey()) != 0 ? 1 : 0;
             }
         }
         return nameCount;
+    }
+
+    private boolean mayBeName(byte[] data, int start, int length) {
+        int trigram = TokenBuffer.peekTrigram(data, start, start + length);
+        int bit = getTrigramBit(trigram);
+        if (trigram >= 0 && (nameTrigrams[bit >> 6] & (1L << bit)) == 0) {
+            return false;
+        }
+        int ends = computeEnds(data, start, length);
+        return length > 0 && length <= MAX_NAME_BYTES && (ends == 0 || nameEnds.get(ends));
+    }
+
+    private static int getTrigramBit(int trigram) {
+        return (trigram * 0x9E3779B1) >>> (Integer.SIZE - TRIGRAM_BITS);
     }
 
     /** Combines the first and the last letter or digit, ignoring case. Returns 0 unless both exist and are ASCII. */

@@ -276,7 +276,7 @@ public final class RecordFraming {
 
     private boolean isDecodable(int start, int endOffset) {
         if (schema.getEncoding().equals(StandardCharsets.UTF_8)) {
-            int firstNonAscii = ByteSearch.skipAscii(bytes, start, endOffset);
+            int firstNonAscii = ByteSearch.findNonAscii(bytes, start, endOffset);
             return Utf8.isWellFormed(bytes, firstNonAscii, endOffset - firstNonAscii);
         }
         try {

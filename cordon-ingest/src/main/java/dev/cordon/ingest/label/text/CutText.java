@@ -1,14 +1,16 @@
 package dev.cordon.ingest.label.text;
 
+import static dev.cordon.ingest.table.AsciiClasses.hasDigit;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Booleans;
+import com.google.common.primitives.Ints;
 import dev.cordon.ingest.table.AsciiClasses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** A labeled value as words and the gaps between them. Gap {@code i} precedes word {@code i}, and the last one ends the value. */
 public final class CutText {
@@ -16,7 +18,7 @@ public final class CutText {
     private static final int MAX_PIECE_WORDS = 8;
 
     /** Letters and digits, with the punctuation that occurs within one name, code, address, date or time. */
-    private static final Pattern WORD = Pattern.compile(("(?:\\(\\d{2,4}\\) ?(?=\\d))?#(?:(?:[._@?\\u2010\\u2011-]++"
+    static final Pattern WORD = Pattern.compile(("(?:\\(\\d{2,4}\\) ?(?=\\d))?#(?:(?:[._@?\\u2010\\u2011-]++"
                     + "|(?<!\\b[buN])['’]{1,2}|(?<=\\d)/(?=\\d)|(?<=(?<![\\d.])\\d{1,2}):(?=[0-5]\\d(?!\\d)))#)*+\\?*+")
             .replace("#", "[a-zA-Z0-9\\p{L}\\p{N}\\p{M}\\p{Cf}\\uFFFD]++"));
 
@@ -74,18 +76,22 @@ public final class CutText {
     /** @param isFreeText whether the value is of a scan column, where a few words in lower case are prose already */
     CutText(String value, boolean isFreeText) {
         this.value = value;
-        isEnclosed = ENCLOSED.matcher(value).lookingAt();
+        isEnclosed = hasOpeningBracket(value) && ENCLOSED.matcher(value).lookingAt();
         isCollection = isEnclosed && COLLECTION.matcher(value).matches();
         hasEqualsSign = value.contains("=");
-        IntStream.Builder starts = IntStream.builder();
+        int[] starts = new int[MAX_PIECE_WORDS];
         int end = 0;
-        Matcher word = WORD.matcher(value);
+        Matcher word = null;
         for (int start = 0; start < value.length(); start = end) {
-            while (start < value.length() && " ,;|/".indexOf(value.charAt(start)) >= 0) {
+            while (start < value.length() && isPlainSeparator(value.charAt(start))) {
                 start++;
+            }
+            if (start == value.length()) {
+                break;
             }
             int wordEnd = findPlainWordEnd(start);
             if (wordEnd == start) {
+                word = word == null ? WORD.matcher(value) : word;
                 if (!word.find(start)) {
                     break;
                 }
@@ -93,12 +99,13 @@ public final class CutText {
                 wordEnd = word.end();
             }
             separators.add(start == end + 1 && value.charAt(end) == ' ' ? " " : value.substring(end, start));
+            starts = Ints.ensureCapacity(starts, words.size() + 1, words.size());
+            starts[words.size()] = start;
             words.add(value.substring(start, wordEnd));
-            starts.add(start);
             end = wordEnd;
         }
         separators.add(value.substring(end));
-        wordStarts = starts.build().toArray();
+        wordStarts = starts;
         gaps = new Gap[separators.size()];
         for (int index = 0; index < gaps.length; index++) {
             gaps[index] = classifyGap(index);
@@ -111,21 +118,49 @@ public final class CutText {
         }
     }
 
-    /** Returns the end of a word of ASCII letters and digits, or {@code start} if only {@link #WORD} can tell. */
+    static boolean hasOpeningBracket(String text) {
+        return text.indexOf('(') >= 0 || text.indexOf('[') >= 0 || text.indexOf('{') >= 0;
+    }
+
+    /** Returns true only if no {@link #WORD} starts with {@code character}. */
+    private static boolean isPlainSeparator(char character) {
+        return character < 0x80 && character != '(' && !AsciiClasses.isLetterOrDigit(character);
+    }
+
+    /** Returns the end of an ASCII word, or {@code start} if only {@link #WORD} can tell. */
     private int findPlainWordEnd(int start) {
         int end = start;
-        while (end < value.length() && AsciiClasses.isLetterOrDigit(value.charAt(end))) {
+        while (AsciiClasses.isLetterOrDigit(getCharacter(end))) {
+            do {
+                end++;
+            } while (AsciiClasses.isLetterOrDigit(getCharacter(end)));
+            char next = getCharacter(end);
+            if (next == ' ') {
+                return end;
+            }
+            boolean followsDigit = AsciiClasses.isDigit(value.charAt(end - 1));
+            if (next >= 0x80 || next == '?' || next == '\'' || (next == ':' && followsDigit)) {
+                return start;
+            }
+            char following = getCharacter(end + 1);
+            boolean isJoiner =
+                    next == '/' ? followsDigit && AsciiClasses.isDigit(following) : "._@-".indexOf(next) >= 0;
+            if (!isJoiner || following == ' ') {
+                return end;
+            }
             end++;
         }
-        boolean endsWord = end == value.length()
-                || " ,;|".indexOf(value.charAt(end)) >= 0
-                || (value.charAt(end) == '/' && end > start && AsciiClasses.isLetter(value.charAt(end - 1)));
-        return endsWord ? end : start;
+        return start;
+    }
+
+    /** A space after the value. */
+    private char getCharacter(int index) {
+        return index < value.length() ? value.charAt(index) : ' ';
     }
 
     private Gap classifyGap(int index) {
         String separator = getSeparator(index);
-        if (separator.equals(" ")) {
+        if (separator.equals(" ") || separator.equals(". ") || separator.isEmpty()) {
             return Gap.SPACE;
         }
         if (SPACE.matchesAllOf(separator)) {
@@ -135,7 +170,7 @@ public final class CutText {
         boolean isNotation = (isEnclosed && !SPACE_OR_COMMA.matchesAllOf(separator))
                 || QUOTE.countIn(separator) > 1
                 || (separator.equals("&") && hasEqualsSign)
-                || (separator.equals("/") && index < words.size() && DIGIT.matchesAnyOf(getWord(index)));
+                || (separator.equals("/") && index < words.size() && hasDigit(getWord(index)));
         return PUNCTUATION.matchesAllOf(separator) && !isNotation ? Gap.PUNCTUATION : Gap.DELIMITER;
     }
 
@@ -162,7 +197,7 @@ public final class CutText {
                 break;
             }
             // A list of codes between spaces is no clause.
-            clauseLength = gaps[end] != Gap.SPACE ? 1 : clauseLength + (DIGIT.matchesAnyOf(getWord(end)) ? 0 : 1);
+            clauseLength = gaps[end] != Gap.SPACE ? 1 : clauseLength + (hasDigit(getWord(end)) ? 0 : 1);
             if (gaps[end] != Gap.DELIMITER
                     && separator.endsWith(" ")
                     && startsInLowerCase(getWord(end - 1))

@@ -85,9 +85,6 @@ public final class Escapes {
     private static final List<CodePage> OTHER_CODE_PAGES =
             Stream.of("x-MacRoman", "IBM437", "IBM850").map(CodePage::new).toList();
 
-    private static final Pattern WORD = Pattern.compile("[\\p{L}?\\uFFFD]++");
-    private static final Pattern LOST_OR_ACCENTED = Pattern.compile("([?\\uFFFD]++)|[^a-z?\\uFFFD]++");
-
     /**
      * Lost letters within a word, but not a URL's query or the apostrophe of a contraction. In a value they may also start or
      * end the word.
@@ -102,7 +99,6 @@ public final class Escapes {
     private static final List<String> UNACCENTED_LETTERS = List.of("a c e i l n o r s u y z ae oe ue ss".split(" "));
 
     private static final int MAX_FILLED_VALUE_LENGTH = 64;
-    private static final CharMatcher ASCII_LETTER = CharMatcher.inRange('a', 'z');
 
     private static final Pattern FLOATING_POINT = Pattern.compile(
             "(?<![\\w.])(?:\\d?\\.\\d{1,30}[eE]\\+?\\d{1,2}|\\d[eE]\\+\\d{2}|\\d{5,30}\\.0+)(?![\\w.]*\\w)");
@@ -127,11 +123,6 @@ public final class Escapes {
             + "|=\\?(?i:(?!(?:utf-8|iso-8859-1|us-ascii|windows-1252)\\?q\\?)[\\w-]++\\?[bq]\\?)"
             + "|\\\\ansicpg(?!1252)\\d");
 
-    /** The letters that Unicode does not decompose, and their ASCII forms. */
-    private static final String SPECIAL_LETTERS = "øØłŁđĐðÐħĦıæÆœŒþÞßẞ";
-
-    private static final String[] ASCII_FORMS = "o O l L d D d D h H i ae Ae oe Oe th Th ss SS".split(" ");
-
     private static final int MAX_SUBJECT_LEVELS = 3;
 
     private Escapes() {}
@@ -139,29 +130,30 @@ public final class Escapes {
     /**
      * Returns {@code text} with one level of one notation less, for each notation. Those that it lacks give the text.
      *
+     * @param features the {@link TextFeatures} of {@code text}, here and in the other methods
      * @param isValue whether the text is a labeled value, which must not shrink to a part of itself
      */
-    static List<String> listDecodings(String text, boolean isValue) {
+    static List<String> listDecodings(String text, int features, boolean isValue) {
         List<String> decodings = new ArrayList<>(List.of(
                 decodeUrl(text),
                 decodeBackslashes(text),
                 decodeEntities(text),
                 decodeSpreadsheet(text),
-                decodeMisdecoded(text),
-                decodeRecased(text),
+                (features & TextFeatures.MISREAD_PAIR) != 0 ? decodeMisdecoded(text) : text,
+                (features & TextFeatures.MISREAD_PAIR) != 0 ? decodeRecased(text) : text,
                 decodeLiteral(text),
                 decodeWidened(text, isValue)));
-        if (text.contains("=")) {
+        if (hasMatchAt(QUOTED_PRINTABLE, text, "=") || hasMatchAt(SOFT_LINE_BREAK, text, "=?")) {
             decodings.add(replaceMatches(
                     QUOTED_PRINTABLE, SOFT_LINE_BREAK.matcher(text).replaceAll(""), Escapes::decodeEscapedBytes));
         }
-        if (text.contains("<") || text.contains("\\")) {
+        if (hasMatchAt(ENCLOSED, text, "<\\")) {
             decodings.add(replaceMatches(ENCLOSED, text, Escapes::decodeEnclosed));
         }
-        if (hasAdjacentNonAscii(text)) {
+        if ((features & TextFeatures.NON_ASCII_PAIR) != 0) {
             OTHER_CODE_PAGES.forEach(codePage -> decodings.add(codePage.restoreUtf8(text)));
         }
-        if (text.contains("<") || text.contains("[")) {
+        if ((text.contains("<") || text.contains("[")) && hasMatchAt(MARKUP, text, "<[\u001B")) {
             // A tag may separate two words, or be within the text that a pattern describes.
             decodings.add(MARKUP.matcher(text).replaceAll(" "));
             if (!isValue) {
@@ -174,9 +166,9 @@ public final class Escapes {
                     text,
                     match -> match.group(1) == null ? " " : String.valueOf((char) Integer.parseInt(match.group(1)))));
         }
-        if (hasHiddenSyntax(text)) {
+        if ((features & TextFeatures.HIDDEN_SYNTAX) != 0) {
             // Full-width escapes appear only after folding, and an invisible character may separate two words.
-            decodings.add(foldUnicode(text.replaceAll("\\p{Cf}", " ")));
+            decodings.add(Folding.foldUnicode(text.replaceAll("\\p{Cf}", " ")));
         }
         return decodings;
     }
@@ -207,26 +199,60 @@ public final class Escapes {
      * Replaces accented letters, and those that a wrong encoding turned into {@code ?} or U+FFFD, by two placeholders. A
      * value has them swapped, so that a lost letter matches an accented one, and different accented ones do not match.
      */
-    static Optional<String> maskLetters(String text, boolean isValue) {
-        if (!text.contains("?") && !mayHaveNonAsciiLetter(text)) {
+    static Optional<String> maskLetters(String text, int features, boolean isValue) {
+        if (!text.contains("?") && (features & TextFeatures.NON_ASCII_LETTER) == 0) {
             return Optional.empty();
         }
-        // String.toLowerCase takes quadratic time in the number of letters that expand.
-        String lowerCase = Normalizer.normalize(text, Normalizer.Form.NFC)
-                .codePoints()
-                .map(Character::toLowerCase)
-                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
-                .toString();
-        String masked = replaceMatches(
-                WORD,
-                lowerCase,
-                word -> ASCII_LETTER.countIn(word.group()) < 2 || ASCII_LETTER.matchesAllOf(word.group())
-                        ? word.group()
-                        : replaceMatches(
-                                LOST_OR_ACCENTED,
-                                word.group(),
-                                run -> (run.group(1) != null) == isValue ? "qxq" : "qzq"));
-        return masked.equals(lowerCase) ? Optional.empty() : Optional.of(masked);
+        String composed = Normalizer.normalize(text, Normalizer.Form.NFC);
+        StringBuilder masked = new StringBuilder(composed.length() + composed.length() / 8);
+        boolean isMasked = false;
+        for (int index = 0; index < composed.length(); ) {
+            int wordStart = masked.length();
+            int plainCount = 0;
+            int codePoint = ' ';
+            for (; index < composed.length(); index += Character.charCount(codePoint)) {
+                // String.toLowerCase takes quadratic time in the number of letters that expand.
+                codePoint = Character.toLowerCase(composed.codePointAt(index));
+                if (AsciiClasses.isLetter(codePoint)) {
+                    masked.append((char) codePoint);
+                    plainCount++;
+                } else if (isLost(codePoint) || Character.isLetter(codePoint)) {
+                    masked.appendCodePoint(codePoint);
+                } else {
+                    break;
+                }
+            }
+            if (plainCount >= 2 && plainCount < masked.length() - wordStart) {
+                maskWord(masked, wordStart, isValue);
+                isMasked = true;
+            }
+            if (index < composed.length()) {
+                masked.appendCodePoint(codePoint);
+                index += Character.charCount(codePoint);
+            }
+        }
+        return isMasked ? Optional.of(masked.toString()) : Optional.empty();
+    }
+
+    /** Replaces each run of lost letters, and each of accented ones, from {@code wordStart} on. */
+    private static void maskWord(StringBuilder text, int wordStart, boolean isValue) {
+        String word = text.substring(wordStart);
+        text.setLength(wordStart);
+        String previous = "";
+        for (int index = 0; index < word.length(); index++) {
+            char character = word.charAt(index);
+            String placeholder = AsciiClasses.isLetter(character) ? "" : isLost(character) == isValue ? "qxq" : "qzq";
+            if (placeholder.isEmpty()) {
+                text.append(character);
+            } else if (!placeholder.equals(previous)) {
+                text.append(placeholder);
+            }
+            previous = placeholder;
+        }
+    }
+
+    private static boolean isLost(int codePoint) {
+        return codePoint == '?' || codePoint == '\uFFFD';
     }
 
     /**
@@ -238,7 +264,7 @@ public final class Escapes {
             return List.of();
         }
         Pattern lost = isValue ? LOST_IN_VALUE : LOST_IN_TEXT;
-        if (!lost.matcher(text).find()) {
+        if (!lost.matcher(text).find(Math.max(0, isValue ? 0 : text.indexOf('?')))) {
             return List.of();
         }
         Stream<String> texts = isValue
@@ -272,13 +298,13 @@ public final class Escapes {
     }
 
     /** Whether {@code text} has a notation or a damage that may hide a value, and that no decoding undoes. */
-    static boolean isUndecodable(String text) {
+    static boolean isUndecodable(String text, int features) {
         return ((text.contains("=?")
                                 || text.contains("\uFFFD")
                                 || text.contains("\\ansicpg")
-                                || (text.contains("?") && hasCharacterIn(text, '\u00C3', '\u00E1')))
+                                || (features & TextFeatures.LOST_BYTE) != 0)
                         && UNDECODABLE.matcher(text).find())
-                || (hasCharacterIn(text, '\u00C0', '\u00F1')
+                || ((features & (TextFeatures.MISREAD_PAIR | TextFeatures.LOST_BYTE)) != 0
                         && AMBIGUOUS_CASE.matcher(text).find())
                 || (text.contains("&")
                         && ENTITY.matcher(text)
@@ -286,12 +312,25 @@ public final class Escapes {
                                 .anyMatch(entity -> findEntity(entity.group(1)).isEmpty()));
     }
 
+    /** Whether {@code pattern}, which has no lookbehind, matches at one of {@code firstCharacters}. A search would try every index. */
+    private static boolean hasMatchAt(Pattern pattern, String text, String firstCharacters) {
+        for (int position = 0; position < firstCharacters.length(); position++) {
+            char first = firstCharacters.charAt(position);
+            for (int index = text.indexOf(first); index >= 0; index = text.indexOf(first, index + 1)) {
+                if (pattern.matcher(text).region(index, text.length()).lookingAt()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     private static String replaceMatches(Pattern pattern, String text, Function<MatchResult, String> decoder) {
         return pattern.matcher(text).replaceAll(match -> Matcher.quoteReplacement(decoder.apply(match)));
     }
 
     private static String decodeUrl(String text) {
-        return text.contains("%")
+        return hasMatchAt(URL, text, "%")
                 ? replaceMatches(
                         URL,
                         text,
@@ -360,7 +399,7 @@ public final class Escapes {
     }
 
     private static String decodeMisdecoded(String text) {
-        if (!hasCharacterIn(text, '\u00C2', '\u00F4')) {
+        if (AsciiClasses.isAscii(text)) {
             return text;
         }
         return replaceMatches(MISDECODED, text, match -> {
@@ -375,9 +414,6 @@ public final class Escapes {
 
     /** The number of bytes that follow the first tells the case that it had. */
     private static String decodeRecased(String text) {
-        if (!hasCharacterIn(text, '\u00C0', '\u00FE')) {
-            return text;
-        }
         return decodeMisdecoded(replaceMatches(RECASED, text, match -> {
             char first = match.group(1).charAt(0);
             return (match.group(2).length() == 1 ? Character.toUpperCase(first) : Character.toLowerCase(first))
@@ -407,8 +443,7 @@ public final class Escapes {
 
     /** Writes floating-point whole numbers as integers, and midnight as a date. */
     private static String decodeWidened(String text, boolean isValue) {
-        Matcher midnight = MIDNIGHT.matcher(text);
-        if (mayBeMidnight(text) && midnight.matches()) {
+        if (mayBeMidnight(text) && MIDNIGHT.matcher(text) instanceof Matcher midnight && midnight.matches()) {
             return Objects.requireNonNullElse(midnight.group("date"), midnight.group("compact"));
         }
         Matcher zoned = ZONED_DATE.matcher(text);
@@ -441,35 +476,6 @@ public final class Escapes {
         return false;
     }
 
-    private static boolean hasCharacterIn(String text, char first, char last) {
-        for (int index = 0; index < text.length(); index++) {
-            if (text.charAt(index) >= first && text.charAt(index) <= last) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Misread UTF-8 has at least two characters for each one outside ASCII. */
-    private static boolean hasAdjacentNonAscii(String text) {
-        for (int index = 1; index < text.length(); index++) {
-            if (text.charAt(index) >= 0x80 && text.charAt(index - 1) >= 0x80) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns false only if each character outside ASCII is typographic punctuation. */
-    private static boolean mayHaveNonAsciiLetter(String text) {
-        for (int index = 0; index < text.length(); index++) {
-            if (text.charAt(index) >= 0x80 && !Punctuation.isSeparator(text.charAt(index))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Returns false only if {@link #MIDNIGHT}, which is slow to reject a timestamp, does not match. */
     private static boolean mayBeMidnight(String text) {
         for (int index = text.indexOf("00", 1); index >= 0; index = text.indexOf("00", index + 1)) {
@@ -479,51 +485,5 @@ public final class Escapes {
             }
         }
         return false;
-    }
-
-    /** Whether the text has an invisible character, or a wide or small form that may fold to an escape. */
-    private static boolean hasHiddenSyntax(String text) {
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character >= 0xFE60 || (character >= 0x80 && Character.getType(character) == Character.FORMAT)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Removes accents and invisible characters, and maps compatibility forms, digits and dashes to ASCII. Keeps case. */
-    public static String foldUnicode(String text) {
-        StringBuilder folded = new StringBuilder(text.length());
-        for (int start = 0, end = 0; start < text.length(); start = end) {
-            boolean isAscii = text.charAt(start) < 0x80;
-            while (end < text.length() && (text.charAt(end) < 0x80) == isAscii) {
-                end++;
-            }
-            if (isAscii) {
-                folded.append(text, start, end);
-            } else {
-                appendFolded(Normalizer.normalize(text.substring(start, end), Normalizer.Form.NFKD), folded);
-            }
-        }
-        return folded.toString();
-    }
-
-    private static void appendFolded(String decomposed, StringBuilder folded) {
-        for (int index = 0, codePoint; index < decomposed.length(); index += Character.charCount(codePoint)) {
-            codePoint = decomposed.codePointAt(index);
-            if (codePoint < 0x80) {
-                folded.append((char) codePoint);
-                continue;
-            }
-            int specialIndex = SPECIAL_LETTERS.indexOf(codePoint);
-            switch (Character.getType(codePoint)) {
-                case Character.NON_SPACING_MARK, Character.FORMAT -> {}
-                case Character.DECIMAL_DIGIT_NUMBER -> folded.append(Character.digit(codePoint, 10));
-                case Character.DASH_PUNCTUATION, Character.MATH_SYMBOL -> folded.append('-');
-                case Character.MODIFIER_LETTER -> folded.append('\'');
-                default -> folded.append(specialIndex < 0 ? Character.toString(codePoint) : ASCII_FORMS[specialIndex]);
-            }
-        }
     }
 }

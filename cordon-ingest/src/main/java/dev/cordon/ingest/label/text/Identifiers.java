@@ -1,11 +1,14 @@
 package dev.cordon.ingest.label.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.cordon.ingest.label.entry.Entries;
 import dev.cordon.ingest.label.text.Reading.Origin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Reduces a labeled number to its significant digits: those without letters before or after them, leading zeros, a country
@@ -23,8 +26,18 @@ public final class Identifiers {
     private static final Pattern COUNTRY_CODE =
             Pattern.compile("[17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|\\d{3}");
 
-    private static final Pattern NORTH_AMERICAN_PHONE =
-            Pattern.compile("1?(?<national>[2-9]\\d\\d(?<local>[2-9]\\d{6}))");
+    /** By a number's first three digits. */
+    private static final int[] COUNTRY_CODE_LENGTHS = IntStream.range(0, 1000)
+            .map(digits -> COUNTRY_CODE
+                    .matcher(String.valueOf(1000 + digits).substring(1))
+                    .results()
+                    .findFirst()
+                    .orElseThrow()
+                    .end())
+            .toArray();
+
+    private static final int NORTH_AMERICAN_DIGITS = 10;
+    private static final int AREA_CODE_DIGITS = 3;
 
     /** The groups of a ZIP+4 code, or of a number with a check digit or the index of a dependent. */
     private static final Pattern SUFFIXED_NUMBER = Pattern.compile("(?:\\d{5}(?= \\d{4}$)|\\d{6,}+(?= \\d{1,3}$))");
@@ -87,8 +100,7 @@ public final class Identifiers {
     static List<Reading> listReadings(NormalizedText value) {
         int first = findNumberStart(value);
         int end = findNumberEnd(value, first);
-        String groups = value.formatTokens(first, end);
-        String digits = groups.replace(" ", "");
+        String digits = new String(value.getBytes(), value.getTokenStart(first), value.getLength(first, end), UTF_8);
         List<Reading> readings = new ArrayList<>();
         // A shorter number equals an amount in too many public fields of other subjects.
         List<Origin> origins = digits.length() >= NormalizedText.IDENTIFIER_DIGITS
@@ -98,30 +110,40 @@ public final class Identifiers {
             addNumber(digits, origin, readings);
             addNumber(removeZeros(digits), origin, readings);
         }
-        Matcher base = SUFFIXED_NUMBER.matcher(groups);
-        if (base.lookingAt()) {
+        if (end == first + 2
+                && SUFFIXED_NUMBER.matcher(value.formatTokens(first, end)) instanceof Matcher base
+                && base.lookingAt()) {
             readings.add(new Reading(base.group(), Origin.WORD));
             readings.add(new Reading(base.group(), Origin.GUESS));
         }
-        boolean hasExitCode = end > first + 1 && (digits.startsWith("00") || groups.startsWith("011 "));
+        boolean hasExitCode = end > first + 1
+                && (digits.startsWith("00") || (digits.startsWith("011") && value.getLength(first, first + 1) == 3));
         boolean isInternational = hasExitCode || value.hasCharacter('+');
         String number = !hasExitCode ? digits : digits.substring(digits.startsWith("00") ? 2 : 3);
-        Matcher phone = NORTH_AMERICAN_PHONE.matcher(number);
-        Matcher countryCode = COUNTRY_CODE.matcher(number);
-        if (phone.matches() && (!isInternational || number.startsWith("1"))) {
-            addNumber(phone.group("national"), Origin.WHOLE, readings);
+        String national = number.startsWith("1") ? number.substring(1) : number;
+        if (isNorthAmerican(national) && (!isInternational || number.startsWith("1"))) {
+            addNumber(national, Origin.WHOLE, readings);
             // Ten unbroken digits are more often an ID.
-            if (end > first + 1 || phone.start("national") > 0) {
-                addNumber(phone.group("local"), Origin.GUESS, readings);
+            if (end > first + 1 || number.startsWith("1")) {
+                addNumber(national.substring(AREA_CODE_DIGITS), Origin.GUESS, readings);
             }
-        } else if ((isInternational || number.length() > NormalizedText.IDENTIFIER_DIGITS + 1)
-                && countryCode.lookingAt()) {
+        } else if (isInternational || number.length() > NormalizedText.IDENTIFIER_DIGITS + 1) {
             Origin origin = isInternational ? Origin.WHOLE : Origin.GUESS;
             addNumber(number, origin, readings);
-            addNumber(removeZeros(number.substring(countryCode.end())), origin, readings);
+            addNumber(
+                    removeZeros(number.substring(COUNTRY_CODE_LENGTHS[Integer.parseInt(number, 0, 3, 10)])),
+                    origin,
+                    readings);
         }
         readings.removeIf(reading -> reading.text().equals(digits) && value.getTokenCount() == end - first);
         return readings;
+    }
+
+    /** Neither the area code nor the local number starts with 0 or 1. */
+    private static boolean isNorthAmerican(String digits) {
+        return digits.length() == NORTH_AMERICAN_DIGITS
+                && digits.charAt(0) >= '2'
+                && digits.charAt(AREA_CODE_DIGITS) >= '2';
     }
 
     private static void addNumber(String digits, Origin origin, List<Reading> readings) {

@@ -11,13 +11,8 @@ import java.util.stream.Stream;
 
 /** Finds the parts of a labeled value that are also cut as they would be alone, whatever surrounds them. */
 final class InnerValues {
-    private static final Splitter LIST_ITEMS =
-            Splitter.on(CharMatcher.anyOf(";|")).trimResults().omitEmptyStrings();
     private static final List<Splitter> QUOTED_STRINGS =
             Stream.of('"', '\'').map(quote -> Splitter.on(quote).trimResults()).toList();
-
-    private static final String OPENING_BRACKETS = "[{(";
-    private static final String CLOSING_BRACKETS = "]})";
 
     private record Span(int start, int end) {}
 
@@ -25,27 +20,31 @@ final class InnerValues {
 
     /** Returns the collections within {@code value} and, if it has prose, the items between its list separators. */
     static Set<String> listParts(String value, boolean hasProse) {
-        if (!hasProse && OPENING_BRACKETS.chars().allMatch(bracket -> value.indexOf(bracket) < 0)) {
+        boolean hasBracket = CutText.hasOpeningBracket(value);
+        if (!hasProse && !hasBracket) {
             return Set.of();
         }
         Set<String> parts = new LinkedHashSet<>();
-        for (String item : LIST_ITEMS.split(value)) {
+        for (String untrimmed : value.replace('|', ';').split(";", -1)) {
+            String item = CharMatcher.whitespace().trimFrom(untrimmed);
             // A line break separates the sentences and headings of a note.
-            if (isCollection(item) || (hasProse && item.lines().count() == 1)) {
+            if (isCollection(item) || (hasProse && !item.isEmpty() && !item.contains("\n") && !item.contains("\r"))) {
                 parts.add(item);
             }
         }
-        QUOTED_STRINGS.forEach(splitter ->
-                splitter.splitToStream(value).filter(InnerValues::isCollection).forEach(parts::add));
-        listOutermostBrackets(value).stream()
-                .map(span -> value.substring(span.start(), span.end()))
-                .forEach(parts::add);
+        if (hasBracket) {
+            QUOTED_STRINGS.forEach(splitter -> splitter.splitToStream(value)
+                    .filter(InnerValues::isCollection)
+                    .forEach(parts::add));
+            listOutermostBrackets(value).forEach(span -> parts.add(value.substring(span.start(), span.end())));
+        }
         parts.remove(value);
         return parts;
     }
 
     static boolean isCollection(String text) {
-        return CutText.COLLECTION.matcher(text).matches();
+        return CutText.hasOpeningBracket(text)
+                && CutText.COLLECTION.matcher(text).matches();
     }
 
     /** A parenthesis after a space is a remark's, and no collection's. */
@@ -54,9 +53,9 @@ final class InnerValues {
         Deque<Integer> starts = new ArrayDeque<>();
         for (int index = 0; index < value.length(); index++) {
             char character = value.charAt(index);
-            if (OPENING_BRACKETS.indexOf(character) >= 0) {
+            if (character == '[' || character == '{' || character == '(') {
                 starts.push(index);
-            } else if (CLOSING_BRACKETS.indexOf(character) >= 0 && !starts.isEmpty()) {
+            } else if ((character == ']' || character == '}' || character == ')') && !starts.isEmpty()) {
                 int start = starts.pop();
                 if (value.charAt(start) != '(' || (start > 0 && Character.isLetter(value.charAt(start - 1)))) {
                     while (!spans.isEmpty() && spans.getLast().start() > start) {

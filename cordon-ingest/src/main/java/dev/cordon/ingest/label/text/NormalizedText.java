@@ -2,12 +2,9 @@ package dev.cordon.ingest.label.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.CharMatcher;
 import dev.cordon.ingest.label.entry.Entries;
+import dev.cordon.ingest.table.AsciiClasses;
 import dev.cordon.ingest.table.RecordParser;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.StringJoiner;
@@ -20,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The dictionary stores hashes of this form, so a change to it needs a rebuild of the dictionary.
  */
-public final class NormalizedText {
+public final class NormalizedText extends TokenBuffer {
     /** In a field, a number with exactly this many digits matches only as it is grouped. A shorter one may be an amount. */
     public static final int MIN_DIGITS = 5;
 
@@ -28,29 +25,11 @@ public final class NormalizedText {
     /** A number with this many digits is an identifier, and also matches within a longer number. */
     public static final int IDENTIFIER_DIGITS = 9;
 
-    /** Typographic quotes and dashes, which would otherwise keep most real notes from the fast path. */
-    private static final CharMatcher NON_ASCII_SEPARATOR = CharMatcher.forPredicate(character ->
-            character >= 0x80 && !Character.isLetterOrDigit(character) && !Character.isSurrogate(character));
-
     /** A value of fewer bytes is too often the start of another word. */
     private static final int MIN_STEM_LENGTH = 3;
 
     private static final int MARKER_SALT = 1 << 30;
     private static final int FIRST_RELEASE_SHORT_SALT = 1 << 29;
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long ONES = 0x0101010101010101L;
-    private static final long HIGH_BITS = ONES << 7;
-
-    /** Has a spare word after the text, so that a hash may read whole words. */
-    private byte[] bytes = new byte[64];
-    /** Token {@code i} is {@code bytes[starts[i], starts[i + 1])}. */
-    private int[] starts = new int[64];
-
-    /** Whether a separator precedes each token. Tokens that have none between them form a run. */
-    private boolean[] startsRun = new boolean[64];
-
-    private int length;
-    private int tokenCount;
 
     /** {@link #hasWord} is asked for each match, and resumes at this token. */
     private int firstPossibleWord;
@@ -60,7 +39,6 @@ public final class NormalizedText {
     private int sourceLength;
     private Charset sourceEncoding = UTF_8;
     private @Nullable String spelling;
-    private boolean splitsCamelCase;
     private boolean isFreeText;
     private boolean ascii;
     private int numericForms;
@@ -136,7 +114,7 @@ public final class NormalizedText {
         if (spellings == null) {
             spellings = cache.openSpellings(getSpelling(), !splitsCamelCase, isFreeText);
         }
-        if (!spellings.hasEnded()) {
+        if (!spellings.hasEnded() && !spellings.isMasked()) {
             if (mayHaveEscapes) {
                 spellings.addDecodings();
             }
@@ -216,104 +194,41 @@ public final class NormalizedText {
         firstPossibleWord = 0;
         numericForms = -1;
         ascii = splitAscii(text, offset, offset + count);
-        if (!ascii) {
-            if (encoding.equals(UTF_8)
-                    && Punctuation.replaceWithSpaces(text, offset, offset + count) instanceof byte[] spaced) {
-                splitAscii(spaced, 0, spaced.length);
-            } else {
-                splitFolded(NON_ASCII_SEPARATOR.replaceFrom(Escapes.foldUnicode(getSpelling()), ' '));
-            }
-            mayHaveEscapes = true;
+        if (!ascii && !(encoding.equals(UTF_8) && splitFoldableUtf8(text, offset, offset + count))) {
+            splitFolded(getSpelling());
         }
-        starts[tokenCount] = length;
-    }
-
-    private void splitFolded(String folded) {
-        if (CharMatcher.ascii().matchesAllOf(folded)) {
-            splitAscii(folded.getBytes(UTF_8), 0, folded.length());
-        } else {
-            splitUnicode(folded);
-        }
-    }
-
-    /**
-     * Works on eight bytes at a time and without branches, since word lengths are unpredictable. Returns false, with
-     * meaningless tokens, when the text is not ASCII.
-     */
-    private boolean splitAscii(byte[] text, int offset, int end) {
-        reserveBytes(end - offset);
-        long caseMask = splitsCamelCase ? -1 : 0;
-        int size = 0;
-        int tokens = 0;
-        long previousLetters = 0;
-        long previousUppers = 0;
-        long previousDigits = 0;
-        long previousUnderscores = 0;
-        long allBits = 0;
-        long escapeBits = 0;
-        for (int index = offset; index < end; ) {
-            int chunkStart = size;
-            long startBits = 0;
-            long runBits = 0;
-            long acronymEndBits = 0;
-            for (int chunkEnd = Math.min(end, index + Long.SIZE); index < chunkEnd; index += Long.BYTES) {
-                long word = readWord(text, index, end);
-                long lowerCase = word | (0x20 * ONES);
-                long letters = matchRange(lowerCase, 'a', 'z');
-                long digits = matchRange(word, '0', '9');
-                long uppers = letters & ~(word << 2) & caseMask;
-                long afterUpper = uppers << 8 | previousUppers >>> 56;
-                long afterDigit = digits << 8 | previousDigits >>> 56;
-                long underscores = matchRange(word, '_', '_');
-                long afterUnderscore = underscores << 8 | previousUnderscores >>> 56;
-                long kept = letters | digits;
-                long firsts = (letters & ~(letters << 8 | previousLetters >>> 56))
-                        | (digits & ~afterDigit)
-                        | (uppers & ~afterUpper);
-                long acronymEnds = letters & ~uppers & afterUpper & (uppers << 16 | previousUppers >>> 48);
-                LONGS.set(bytes, size, Long.compress(lowerCase, (kept >>> 7) * 0xFF));
-                startBits |= Long.compress(firsts, kept) << (size - chunkStart);
-                runBits |= Long.compress(~(kept << 8 | (previousLetters | previousDigits) >>> 56), kept)
-                        << (size - chunkStart);
-                if (acronymEnds != 0) {
-                    acronymEndBits |= Long.compress(acronymEnds, kept) << (size - chunkStart);
-                }
-                size += Long.bitCount(kept);
-                allBits |= word;
-                escapeBits |= matchRange(word, '%', '&')
-                        | matchRange(word, '<', '=')
-                        | matchRange(word, '?', '?')
-                        | matchRange(word, '[', '\\')
-                        | (afterUnderscore & matchRange(word, 'x', 'x'))
-                        | (afterDigit & matchRange(lowerCase, 'e', 'e'));
-                if (!splitsCamelCase) {
-                    escapeBits |= matchRange(word, ';', ';')
-                            | matchRange(word, '{', '|')
-                            | (afterDigit & matchRange(word, ',', ','));
-                }
-                previousLetters = letters;
-                previousUppers = uppers;
-                previousDigits = digits;
-                previousUnderscores = underscores;
-            }
-            // HIVpositive and HIVPositive look alike, so a token starts both at and before the first small letter.
-            if ((acronymEndBits & 1) != 0) {
-                startsRun[tokens] = false;
-                starts[tokens++] = chunkStart - 1;
-            }
-            for (startBits |= acronymEndBits | acronymEndBits >>> 1; startBits != 0; startBits &= startBits - 1) {
-                startsRun[tokens] = (runBits & startBits & -startBits) != 0;
-                starts[tokens++] = chunkStart + Long.numberOfTrailingZeros(startBits);
-            }
-        }
-        length = size;
-        tokenCount = tokens;
-        starts[tokens] = size;
-        mayHaveEscapes = escapeBits != 0
-                || (mayBeWidened() && !NumericForms.isTimestampAfterMidnight(text, offset, end))
-                || mayBeLiteral(text, offset, end)
+        mayHaveEscapes = !ascii
+                || hasEscapeCharacter(text, offset, offset + count)
+                || (mayBeWidened() && !NumericForms.isTimestampAfterMidnight(text, offset, offset + count))
+                || mayBeLiteral(text, offset, offset + count)
                 || mayBeHexadecimalText();
-        return (allBits & HIGH_BITS) == 0;
+    }
+
+    private boolean hasEscapeCharacter(byte[] text, int offset, int end) {
+        for (int index = 0; index < numberCount; index++) {
+            int next = numberTokens[index] + 1;
+            // As in 1e9.
+            if (next < tokenCount && continuesRun[next] && bytes[starts[next]] == 'e') {
+                return true;
+            }
+        }
+        if (!hasRareSymbol) {
+            return false;
+        }
+        for (int index = offset; index < end; index++) {
+            byte previous = index == offset ? 0 : text[index - 1];
+            boolean isEscape = switch (text[index]) {
+                case '%', '&', '<', '=', '?', '[', '\\' -> true;
+                case 'x' -> previous == '_';
+                case ';', '{', '|' -> !splitsCamelCase;
+                case ',' -> !splitsCamelCase && AsciiClasses.isDigit(previous);
+                default -> false;
+            };
+            if (isEscape) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean mayBeHexadecimalText() {
@@ -364,68 +279,6 @@ public final class NormalizedText {
         return bytes[getUnpaddedStart(token)] == '0';
     }
 
-    /** The eight bytes from {@code index}, with zeros from {@code end} on. */
-    public static long readWord(byte[] text, int index, int end) {
-        if (end - index >= Long.BYTES) {
-            return (long) LONGS.get(text, index);
-        }
-        return index + Long.BYTES <= text.length
-                ? (long) LONGS.get(text, index) & ((1L << (8 * (end - index))) - 1)
-                : (long) LONGS.get(Arrays.copyOf(Arrays.copyOfRange(text, index, end), Long.BYTES), 0);
-    }
-
-    /** The high bit of each byte from {@code first} to {@code last}, if all of {@code word} is ASCII. */
-    public static long matchRange(long word, char first, char last) {
-        return (word + (0x80 - first) * ONES) & ~(word + (0x7F - last) * ONES) & HIGH_BITS;
-    }
-
-    /** As {@link #splitAscii}, for a folded text with other characters. */
-    private void splitUnicode(String text) {
-        reserveBytes(4 * text.length());
-        length = 0;
-        tokenCount = 0;
-        int previous = ' ';
-        int previousStart = 0;
-        int upperCount = 0;
-        for (int index = 0, current; index < text.length(); index += Character.charCount(current), previous = current) {
-            current = text.codePointAt(index);
-            boolean isUpper = splitsCamelCase && Character.isUpperCase(current);
-            if (Character.isLetterOrDigit(current)) {
-                boolean endsAcronym = upperCount > 1 && Character.isLowerCase(current);
-                if (endsAcronym) {
-                    startsRun[tokenCount] = false;
-                    starts[tokenCount++] = previousStart;
-                }
-                if (endsAcronym || (isUpper && upperCount == 0) || !continuesToken(previous, current)) {
-                    startsRun[tokenCount] = !Character.isLetterOrDigit(previous);
-                    starts[tokenCount++] = length;
-                }
-                previousStart = length;
-                appendCodePoint(Character.toLowerCase(Character.toUpperCase(current)));
-            }
-            upperCount = isUpper && Character.isLetter(current) ? upperCount + 1 : 0;
-        }
-    }
-
-    /** Scripts without case mostly have no spaces either, so each of their letters is a token. */
-    private static boolean continuesToken(int previous, int current) {
-        return Character.isDigit(current)
-                ? Character.isDigit(previous)
-                : Character.isLetter(previous)
-                        && Character.getType(previous) != Character.OTHER_LETTER
-                        && Character.getType(current) != Character.OTHER_LETTER;
-    }
-
-    private void appendCodePoint(int codePoint) {
-        if (codePoint < 0x80) {
-            bytes[length++] = (byte) codePoint;
-            return;
-        }
-        for (byte value : Character.toString(codePoint).getBytes(UTF_8)) {
-            bytes[length++] = value;
-        }
-    }
-
     public boolean isAscii() {
         return ascii;
     }
@@ -443,6 +296,16 @@ public final class NormalizedText {
         return tokenCount;
     }
 
+    /** The number of tokens that are {@link #isNumber numbers}. */
+    public int getNumberCount() {
+        return numberCount;
+    }
+
+    /** The tokens that are numbers, ascending by {@code index}. */
+    public int getNumberToken(int index) {
+        return numberTokens[index];
+    }
+
     /** Also valid for {@code token == getTokenCount()}, where it gives the length. */
     public int getTokenStart(int token) {
         return starts[token];
@@ -451,7 +314,7 @@ public final class NormalizedText {
     /** The first token of the run of letters and digits that has {@code token}. */
     public int findRunStart(int token) {
         int first = token;
-        while (first > 0 && !startsRun[first]) {
+        while (first > 0 && continuesRun[first]) {
             first--;
         }
         return first;
@@ -460,7 +323,7 @@ public final class NormalizedText {
     /** The token after the run of letters and digits that has {@code token}. */
     public int findRunEnd(int token) {
         int end = token + 1;
-        while (end < tokenCount && !startsRun[end]) {
+        while (end < tokenCount && continuesRun[end]) {
             end++;
         }
         return end;
@@ -501,6 +364,11 @@ public final class NormalizedText {
     /** The two bytes from {@code start}. */
     public int getBigram(int start) {
         return (int) (long) LONGS.get(bytes, start) & 0xFFFF;
+    }
+
+    /** The eight bytes from {@code start}, with zeros after the text. */
+    public long getWindow(int start) {
+        return (long) LONGS.get(bytes, start);
     }
 
     /** The start of the token without the leading zeros that a spreadsheet or a numeric column drops. */
@@ -579,6 +447,9 @@ public final class NormalizedText {
     }
 
     public int countDigits(int firstToken, int endToken) {
+        if (endToken - firstToken == tokenCount) {
+            return totalDigitCount;
+        }
         int digitCount = 0;
         for (int token = firstToken; token < endToken; token++) {
             digitCount += isNumber(token) ? getLength(token, token + 1) : 0;
@@ -662,13 +533,5 @@ public final class NormalizedText {
     private long finishHash(long hash, int position, int count) {
         long tail = (long) LONGS.get(bytes, position) & ((1L << (8 * (count & 7))) - 1);
         return Entries.createKey(Entries.mix(hash ^ tail), count <= DISTINCTIVE_LENGTH);
-    }
-
-    private void reserveBytes(int count) {
-        if (bytes.length < count + 2 * Long.BYTES) {
-            bytes = new byte[count + count / 2 + 2 * Long.BYTES];
-            starts = new int[bytes.length];
-            startsRun = new boolean[bytes.length];
-        }
     }
 }

@@ -1,7 +1,6 @@
 package dev.cordon.ingest.label.text;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import dev.cordon.ingest.label.entry.Entries;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,18 +23,12 @@ public final class PersonNames {
     private static final long TITLE_SCOPE_KEY = 3;
 
     /** HL7 separates the components of a name with a caret. */
-    private static final Splitter WORDS =
-            Splitter.on(CharMatcher.anyOf(" \u00A0,.^&/_\"()-\u2010\u2011")).omitEmptyStrings();
+    private static final String WORD_SEPARATORS = " \u00A0,.^&/_\"()-\u2010\u2011";
 
     /** As in {@code Zelda Quill (wife)}. */
     private static final Pattern REMARK = Pattern.compile("\\([\\p{Ll} ]++\\)");
 
     private static final CharMatcher CODE_SEPARATOR = CharMatcher.anyOf("-/_&");
-    private static final CharMatcher NAME_CHARACTER = CharMatcher.anyOf("'’?\uFFFD")
-            .or(CharMatcher.forPredicate(character -> Character.isLetter(character)
-                    || Character.isSurrogate(character)
-                    || Character.getType(character) == Character.NON_SPACING_MARK
-                    || Character.getType(character) == Character.COMBINING_SPACING_MARK));
 
     /** Without Dr, which more often precedes a physician who shares a patient's surname. */
     private static final Set<String> TITLES = Set.of("mr", "mrs", "ms", "miss", "mx");
@@ -61,9 +54,9 @@ public final class PersonNames {
             return List.of();
         }
         String spelling = value.getSpelling();
-        List<String> words = WORDS.splitToList(
-                spelling.contains("(") ? REMARK.matcher(spelling).replaceAll("") : spelling);
-        if (words.isEmpty() || words.size() > MAX_WORDS + 2 || !words.stream().allMatch(NAME_CHARACTER::matchesAllOf)) {
+        List<String> words =
+                splitWords(spelling.contains("(") ? REMARK.matcher(spelling).replaceAll("") : spelling);
+        if (words.isEmpty() || words.size() > MAX_WORDS + 2) {
             return List.of();
         }
         boolean isLowerCase = !hasCapital(spelling) && CutText.startsInLowerCase(words.getFirst());
@@ -95,13 +88,43 @@ public final class PersonNames {
         return names.size() > (isLowerCase && spelling.contains(",") ? 2 : MAX_WORDS) ? List.of() : names;
     }
 
+    /** Returns no words if {@code text} has a character that no name has. */
+    private static List<String> splitWords(String text) {
+        List<String> words = new ArrayList<>();
+        for (int start = 0, end = 0; start < text.length(); start = ++end) {
+            while (end < text.length() && isNameCharacter(text.charAt(end))) {
+                end++;
+            }
+            if (end < text.length() && WORD_SEPARATORS.indexOf(text.charAt(end)) < 0) {
+                return List.of();
+            }
+            if (end > start) {
+                words.add(text.substring(start, end));
+            }
+        }
+        return words;
+    }
+
+    private static boolean isNameCharacter(char character) {
+        return Character.isLetter(character)
+                || "'’?\uFFFD".indexOf(character) >= 0
+                || Character.isSurrogate(character)
+                || Character.getType(character) == Character.NON_SPACING_MARK
+                || Character.getType(character) == Character.COMBINING_SPACING_MARK;
+    }
+
     /** As {@code Quill} and {@code d'Arc} are, and a word of a script without case. */
     private static boolean isCapitalized(String word) {
         return !CutText.startsInLowerCase(word) || hasCapital(word);
     }
 
     private static boolean hasCapital(String text) {
-        return text.chars().anyMatch(Character::isUpperCase);
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isUpperCase(text.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static boolean isTitle(String word) {

@@ -3,6 +3,8 @@ package dev.cordon.ingest.label.text;
 import static dev.cordon.ingest.label.text.CutText.DIGIT;
 import static dev.cordon.ingest.label.text.CutText.LIST_SEPARATOR;
 import static dev.cordon.ingest.label.text.CutText.startsInLowerCase;
+import static dev.cordon.ingest.table.AsciiClasses.countDigits;
+import static dev.cordon.ingest.table.AsciiClasses.hasDigit;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -98,12 +100,16 @@ public final class Pieces {
         return hasSpace && hasNameOrCode && !isOneName;
     }
 
-    /** @param isFreeText as in {@link CutText} */
+    /**
+     * Returns a new list.
+     *
+     * @param isFreeText as in {@link CutText}
+     */
     static List<Reading> listReadings(String value, boolean isFreeText) {
         // The semicolon of an entity separates nothing; the decoded spelling is cut instead.
-        if (AMOUNT.matcher(value).matches()
+        if ((value.contains(",") && AMOUNT.matcher(value).matches())
                 || (value.contains(";") && !Escapes.decodeEntities(value).equals(value))) {
-            return List.of();
+            return new ArrayList<>();
         }
         Pieces pieces = new Pieces(new CutText(value, isFreeText));
         pieces.addPieces();
@@ -126,18 +132,30 @@ public final class Pieces {
 
     /** Whether {@code piece} is no code, and has only letters in lower case and few digits. */
     static boolean isOrdinaryText(String piece) {
-        return piece.codePoints().filter(Character::isLetter).allMatch(Character::isLowerCase) && !isCode(piece);
+        for (int index = 0; index < piece.length(); index++) {
+            int codePoint = piece.codePointAt(index);
+            if (Character.isLetter(codePoint) && !Character.isLowerCase(codePoint)) {
+                return false;
+            }
+        }
+        return !isCode(piece);
     }
 
     /** A mail address, or has 5 digits, or is one word with 3 characters that mix letters and digits. */
     private static boolean isCode(String word) {
-        int digitCount = DIGIT.countIn(word);
+        int digitCount = countDigits(word);
         return digitCount >= NormalizedText.MIN_DIGITS
-                || (!word.contains(" ")
-                        && (word.indexOf('@') > 0
-                                || (digitCount > 0
-                                        && word.length() >= 3
-                                        && word.codePoints().anyMatch(Character::isLetter))));
+                || ((word.indexOf('@') > 0 || (digitCount > 0 && word.length() >= 3 && hasLetter(word)))
+                        && word.indexOf(' ') < 0);
+    }
+
+    private static boolean hasLetter(String word) {
+        for (int index = 0; index < word.length(); index++) {
+            if (Character.isLetter(word.codePointAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasUpperCase(String word) {
@@ -153,7 +171,7 @@ public final class Pieces {
         return !word.isEmpty()
                 && Character.isLetter(word.codePointAt(0))
                 && !startsInLowerCase(word)
-                && DIGIT.matchesNoneOf(word);
+                && !hasDigit(word);
     }
 
     private void addPieces() {
@@ -247,7 +265,7 @@ public final class Pieces {
         return piece.getWordCount() > 1
                 && DIGIT.matchesAllOf(words.getWord(piece.end() - 1))
                 && isGroupedCode(piece)
-                && DIGIT.countIn(words.getText(piece)) >= NormalizedText.IDENTIFIER_DIGITS;
+                && countDigits(words.getText(piece)) >= NormalizedText.IDENTIFIER_DIGITS;
     }
 
     /** One code, or groups of digits and capitals such as {@code SW1A 9XZ}. */
@@ -255,15 +273,12 @@ public final class Pieces {
         String text = words.getText(piece);
         return piece.getWordCount() == 1
                 ? isCode(text)
-                : DIGIT.matchesAnyOf(text) && text.codePoints().noneMatch(Character::isLowerCase);
+                : hasDigit(text) && text.codePoints().noneMatch(Character::isLowerCase);
     }
 
     /** Adds each run of capitalized words, and the capitalized parts of other words. */
     private void addNames(Range piece) {
-        // As in "Kin=Drevany Role=wife", where the spaces separate entries.
-        String operator = OPERATOR.retainFrom(words.getSeparator(piece.first()));
-        boolean splitsAtSpaces = !operator.isEmpty()
-                && operator.equals(words.getSeparator(piece.end()).strip());
+        boolean splitsAtSpaces = isBetweenOperators(piece);
         for (int first = piece.first(), end; first < piece.end(); first = end) {
             end = first + 1;
             String word = words.getWord(first);
@@ -298,6 +313,12 @@ public final class Pieces {
                 addWords(new Range(index, index + 1));
             }
         }
+    }
+
+    /** As in "Kin=Drevany Role=wife", where the spaces separate entries. */
+    private boolean isBetweenOperators(Range piece) {
+        String operator = words.getSeparator(piece.end()).strip();
+        return !operator.isEmpty() && operator.equals(OPERATOR.retainFrom(words.getSeparator(piece.first())));
     }
 
     /** In prose, one capitalized word, an acronym or a heading is in too many other texts. */
@@ -355,23 +376,21 @@ public final class Pieces {
     }
 
     private void addCodes(Range piece, boolean isItem) {
-        boolean hasOnlyCodes = (isItem || !words.isWithinProse(piece))
-                && IntStream.range(piece.first(), piece.end())
-                        .mapToObj(words::getWord)
-                        .allMatch(word -> isItem
-                                ? DIGIT.matchesAnyOf(word)
-                                : word.length() >= MIN_SPACED_CODE_LENGTH && isCode(word));
+        boolean hasOnlyCodes = isItem || !words.isWithinProse(piece);
+        for (int index = piece.first(); index < piece.end() && hasOnlyCodes; index++) {
+            String word = words.getWord(index);
+            hasOnlyCodes = isItem ? hasDigit(word) : word.length() >= MIN_SPACED_CODE_LENGTH && isCode(word);
+        }
         for (int index = piece.first(); index < piece.end(); index++) {
             String word = words.getWord(index);
-            Range range = new Range(index, index + 1);
-            if ((!hasOnlyCodes && !isCode(word)) || TIME.matcher(word).lookingAt()) {
+            if ((!hasOnlyCodes && !isCode(word)) || startsWithTime(word)) {
                 continue;
             }
+            Range range = new Range(index, index + 1);
             boolean isOrdinary = words.isWithinProse(range)
                     ? !PERSONAL_CODE.matcher(word).find()
                     : QUANTITY.matcher(word).matches();
-            if (index + 1 < piece.end()
-                    && TIME.matcher(words.getWord(index + 1)).lookingAt()) {
+            if (index + 1 < piece.end() && startsWithTime(words.getWord(index + 1))) {
                 // The date of a timestamp equals everyone's.
                 addReading(range, Origin.PART);
             } else if (hasOnlyCodes) {
@@ -387,6 +406,10 @@ public final class Pieces {
                 }
             }
         }
+    }
+
+    private static boolean startsWithTime(String word) {
+        return word.indexOf(':') > 0 && TIME.matcher(word).lookingAt();
     }
 
     /** Adds a name or a code, which is an item if it is beside a delimiter. */
@@ -465,15 +488,15 @@ public final class Pieces {
     private boolean isPrefix(Range range) {
         return range.end() < words.getWordCount()
                 && switch (words.getSeparator(range.end())) {
-                    case "/" -> DIGIT.matchesAnyOf(words.getWord(range.end()));
+                    case "/" -> hasDigit(words.getWord(range.end()));
                     case ":" -> isCode(words.getWord(range.end()));
                     default -> false;
                 }
-                && DIGIT.matchesNoneOf(words.getText(range));
+                && !hasDigit(words.getText(range));
     }
 
     private void addText(String text, Origin origin) {
-        if (text.length() >= (DIGIT.matchesAnyOf(text) ? 3 : 2)) {
+        if (text.length() >= (hasDigit(text) ? 3 : 2)) {
             readings.add(new Reading(text, origin));
         }
     }

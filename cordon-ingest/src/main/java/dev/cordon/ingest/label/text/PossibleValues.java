@@ -22,37 +22,50 @@ final class PossibleValues {
 
     private static final Pattern LONG_WORD = Pattern.compile("(?:\\P{L}*+\\p{L}){6}");
 
+    private static final CharMatcher BRACKET = CharMatcher.anyOf("[]");
+
     private PossibleValues() {}
 
     /**
      * @param isCut whether {@code value} is itself a result of this method, and so needs no further cut
      * @param isFreeText as in {@link CutText}
      */
-    static Stream<Reading> listReadings(String value, boolean isCut, boolean isFreeText) {
+    static List<Reading> listReadings(String value, boolean isCut, boolean isFreeText) {
         // A Parquet value that is not UTF-8 is stored as hexadecimal. Short IDs of that form would spell most short
         // words.
-        if (HEXADECIMAL_TEXT.matcher(value).matches()) {
+        if (isHexadecimal(value) && HEXADECIMAL_TEXT.matcher(value).matches()) {
             String text = Escapes.decodeBytes(HexFormat.of().parseHex(value));
-            return Stream.of(new Reading(text, LONG_WORD.matcher(text).lookingAt() ? Origin.WHOLE : Origin.GUESS));
+            return List.of(new Reading(text, LONG_WORD.matcher(text).lookingAt() ? Origin.WHOLE : Origin.GUESS));
         }
         boolean isQuoted = value.length() > 1 && value.startsWith("\"") && value.endsWith("\"");
         String text = (isQuoted ? value.substring(1, value.length() - 1).replace("\"\"", "\"") : value).strip();
-        List<Reading> typedReadings =
-                TypedValues.listReadings(CharMatcher.anyOf("[]").trimFrom(text));
+        List<Reading> typedReadings = TypedValues.listReadings(BRACKET.trimFrom(text));
+        if (typedReadings.isEmpty() && !isCut) {
+            List<Reading> pieces = Pieces.listReadings(text, isFreeText);
+            pieces.removeIf(piece -> piece.text().equals(text));
+            return pieces;
+        }
         if (typedReadings.isEmpty()) {
-            return isCut
-                    ? Stream.of()
-                    : Pieces.listReadings(text, isFreeText).stream()
-                            .filter(piece -> !piece.text().equals(text));
+            return typedReadings;
         }
         Matcher instant = INSTANT.matcher(text);
         if (!instant.matches()) {
-            return typedReadings.stream();
+            return typedReadings;
         }
         // Without a zone, it is more often a local time, whose date a public column may hold on purpose.
         Origin origin = instant.group("zone") == null ? Origin.PART : Origin.GUESS;
         return Stream.concat(
-                typedReadings.stream(), listLocalDates(instant).map(date -> new Reading(date.toString(), origin)));
+                        typedReadings.stream(),
+                        listLocalDates(instant).map(date -> new Reading(date.toString(), origin)))
+                .toList();
+    }
+
+    private static boolean isHexadecimal(String value) {
+        int index = 0;
+        while (index < value.length() && HexFormat.isHexDigit(value.charAt(index))) {
+            index++;
+        }
+        return index == value.length();
     }
 
     /** The dates whose midnight {@code instant} is in some zone. */

@@ -16,6 +16,7 @@ final class Spellings {
     private static final long MAX_TOTAL_LENGTH = 64 << 20;
     private static final int MAX_ITEM_DEPTH = 16;
     private static final int MIN_FILLED_LENGTH = 5;
+    private static final int MAX_LINEAR_COUNT = 16;
 
     /** The last step that produced a spelling. */
     private enum Step {
@@ -26,13 +27,10 @@ final class Spellings {
     }
 
     /** @param piece the piece or whole text that {@code reading} is a spelling of */
-    private record Spelling(Reading reading, String piece, int itemDepth, Step step) {
-        boolean isMasked() {
-            return step == Step.MASKING;
-        }
-    }
+    private record Spelling(Reading reading, String piece, int itemDepth, Step step) {}
 
-    private final Set<Reading> knownReadings = new HashSet<>();
+    /** Empty while {@link #spellings} has at most {@link #MAX_LINEAR_COUNT}, since hashing a note costs a pass over it. */
+    private final Set<Reading> knownReadings = new HashSet<>(0);
 
     /** The original, and then the others in order. */
     private final List<Spelling> spellings = new ArrayList<>();
@@ -68,13 +66,11 @@ final class Spellings {
 
     /** Adds the decodings of the current spelling. */
     void addDecodings() {
-        if (current.isMasked()) {
-            return;
-        }
         Reading reading = current.reading();
         // A masked text has lost the letter case that decides whether an item enters the dictionary.
         Origin dictionaryOrigin = reading.origin() == Origin.ITEM ? Origin.WHOLE : reading.origin();
-        Escapes.maskLetters(reading.text(), isValue)
+        int features = TextFeatures.findFeatures(reading.text());
+        Escapes.maskLetters(reading.text(), features, isValue)
                 .map(masked -> new Reading(
                         masked, reading.isOwnValueOnly() ? reading.origin().limitTo(Origin.GUESS) : dictionaryOrigin))
                 .ifPresent(masked ->
@@ -87,18 +83,15 @@ final class Spellings {
                             : reading.origin();
             addSpelling(new Spelling(new Reading(filled, origin), current.piece(), current.itemDepth(), Step.MASKING));
         }
-        isIncomplete = isIncomplete || Escapes.isUndecodable(reading.text());
-        addTexts(Escapes.listDecodings(reading.text(), isValue));
+        isIncomplete = isIncomplete || Escapes.isUndecodable(reading.text(), features);
+        addTexts(Escapes.listDecodings(reading.text(), features, isValue));
     }
 
     /** Adds other spellings of the current one. */
     void addTexts(List<String> texts) {
-        if (current.isMasked()) {
-            return;
-        }
         for (String text : texts) {
             Reading decoded = new Reading(text, current.reading().origin());
-            if (knownReadings.contains(decoded)) {
+            if (isKnown(decoded)) {
                 continue;
             }
             if (remainingCount == 0 || totalLength > MAX_TOTAL_LENGTH) {
@@ -113,24 +106,21 @@ final class Spellings {
 
     /** Adds the {@link PossibleValues} of the current spelling of a value. */
     void addReadings(boolean isFreeText) {
-        if (current.isMasked() || current.itemDepth() == MAX_ITEM_DEPTH) {
+        if (current.itemDepth() == MAX_ITEM_DEPTH) {
             return;
         }
         Reading parent = current.reading();
-        PossibleValues.listReadings(parent.text(), isCut(), isFreeText).forEach(item -> {
+        for (Reading item : PossibleValues.listReadings(parent.text(), isCut(), isFreeText)) {
             Reading reading = new Reading(item.text(), item.origin().limitTo(parent.origin()));
             if (addSpelling(new Spelling(
                     reading, isCut() ? current.piece() : item.text(), current.itemDepth() + 1, Step.CUTTING))) {
                 remainingCount += MAX_COUNT_PER_ITEM;
             }
-        });
+        }
     }
 
     /** Adds the {@link Identifiers} of the current spelling of a value. */
     void addNumbers(List<Reading> numbers) {
-        if (current.isMasked()) {
-            return;
-        }
         for (Reading number : numbers) {
             Reading reading = new Reading(
                     number.text(), number.origin().limitTo(current.reading().origin()));
@@ -139,7 +129,32 @@ final class Spellings {
     }
 
     private boolean addSpelling(Spelling spelling) {
-        return knownReadings.add(spelling.reading()) && spellings.add(spelling);
+        if (isKnown(spelling.reading())) {
+            return false;
+        }
+        spellings.add(spelling);
+        while (spellings.size() > MAX_LINEAR_COUNT && knownReadings.size() < spellings.size()) {
+            knownReadings.add(spellings.get(knownReadings.size()).reading());
+        }
+        return true;
+    }
+
+    private boolean isKnown(Reading reading) {
+        if (spellings.size() > MAX_LINEAR_COUNT) {
+            return knownReadings.contains(reading);
+        }
+        for (int index = 0; index < spellings.size(); index++) {
+            Reading known = spellings.get(index).reading();
+            if (known.origin() == reading.origin() && known.text().equals(reading.text())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the current spelling has no further ones. The methods that add any must then not be called. */
+    boolean isMasked() {
+        return current.step() == Step.MASKING;
     }
 
     /** Whether the current spelling is a piece, or another spelling of a typed value. */

@@ -1,7 +1,10 @@
 package dev.cordon.ingest.label.text;
 
+import static dev.cordon.ingest.table.AsciiClasses.countDigits;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import dev.cordon.ingest.label.text.Reading.Origin;
 import dev.cordon.ingest.table.AsciiClasses;
 import java.util.ArrayList;
@@ -24,7 +27,12 @@ final class TypedValues {
     private static final List<String> MONTHS =
             List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 
-    private static final Set<String> MONTH_PREFIXES = Set.copyOf(MONTHS);
+    private static final int[] MONTH_TRIGRAMS = MONTHS.stream()
+            .mapToInt(name -> name.charAt(0) | name.charAt(1) << 8 | name.charAt(2) << 16)
+            .toArray();
+    private static final long MONTH_FILTER = IntStream.of(MONTH_TRIGRAMS)
+            .mapToLong(trigram -> 1L << hashTrigram(trigram))
+            .reduce(0, (all, bit) -> all | bit);
 
     private static final String MONTH =
             "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
@@ -104,12 +112,12 @@ final class TypedValues {
                 return true;
             }
         }
-        for (int token = 0; token < tokenCount; token++) {
-            if (text.isNumber(token)
-                    && (mayBeCompactDate(text, token)
-                            || mayBeCompactTimestamp(text, token)
-                            || (token > 0 && !isValue && mayBePaddedFraction(text, token))
-                            || (token > 1 && mayEndDate(text, token)))) {
+        for (int index = 0; index < text.getNumberCount(); index++) {
+            int token = text.getNumberToken(index);
+            if (mayBeCompactDate(text, token)
+                    || mayBeCompactTimestamp(text, token)
+                    || (token > 0 && !isValue && mayBePaddedFraction(text, token))
+                    || (token > 1 && mayEndDate(text, token))) {
                 return true;
             }
         }
@@ -214,22 +222,25 @@ final class TypedValues {
 
     private static boolean isMonth(NormalizedText text, int token) {
         int length = text.getLength(token, token + 1);
-        int bigram = text.getBigram(text.getTokenStart(token));
-        boolean mayBeMonth = length >= 3 && length <= "september".length() && !text.isNumber(token);
-        for (int month = 0; month < MONTHS.size() && mayBeMonth; month++) {
-            String name = MONTHS.get(month);
-            if (bigram == (name.charAt(0) | name.charAt(1) << 8)) {
-                return MONTHS.contains(text.formatTokens(token, token + 1).substring(0, 3));
-            }
-        }
-        return false;
+        return length >= 3
+                && length <= "september".length()
+                && isMonthPrefix((int) text.getWindow(text.getTokenStart(token)) & 0xFFFFFF);
+    }
+
+    /** For three ASCII letters in lower case, with the first in the lowest byte. */
+    private static boolean isMonthPrefix(int trigram) {
+        return (MONTH_FILTER & 1L << hashTrigram(trigram)) != 0 && Ints.contains(MONTH_TRIGRAMS, trigram);
+    }
+
+    private static int hashTrigram(int trigram) {
+        return (trigram * 0x9E3779B1) >>> 26;
     }
 
     /** Returns a searched {@code text} with its dates in ISO 8601, and with its decimals without trailing zeros. */
     static List<String> listSpellings(NormalizedText text) {
-        boolean mayHaveDate = IntStream.range(0, text.getTokenCount())
-                .anyMatch(token -> text.isNumber(token)
-                        && ((token > 1 && mayEndDate(text, token)) || mayBeCompactTimestamp(text, token)));
+        boolean mayHaveDate = IntStream.range(0, text.getNumberCount())
+                .map(text::getNumberToken)
+                .anyMatch(token -> (token > 1 && mayEndDate(text, token)) || mayBeCompactTimestamp(text, token));
         List<String> spellings = new ArrayList<>();
         if (mayHaveDate) {
             String normalized = normalizeDates(text.getSpelling());
@@ -249,8 +260,7 @@ final class TypedValues {
 
     /** Returns {@code text} with single ASCII spaces and without weekdays, and with each time apart from its date. */
     private static String normalizeDates(String text) {
-        String normalized = CharMatcher.whitespace()
-                .collapseFrom(CharMatcher.ascii().matchesAllOf(text) ? text : foldSeparators(text), ' ');
+        String normalized = collapseWhitespace(AsciiClasses.isAscii(text) ? text : foldSeparators(text));
         if (hasDigitRun(normalized, COMPACT_DATE_LENGTH)) {
             normalized = COMPACT_TIMESTAMP
                     .matcher(normalized)
@@ -258,10 +268,25 @@ final class TypedValues {
                             + (time.group("seconds") == null ? "" : ":${seconds}"));
         }
         // A weekday only keeps a date from being the whole text.
-        if (normalized.length() <= MAX_TIMESTAMP_LENGTH) {
+        if (normalized.length() <= MAX_TIMESTAMP_LENGTH && normalized.chars().anyMatch(AsciiClasses::isLetter)) {
             normalized = WEEKDAY.matcher(normalized).replaceAll("");
         }
         return normalized;
+    }
+
+    private static String collapseWhitespace(String text) {
+        char[] characters = text.toCharArray();
+        int length = 0;
+        boolean followsSpace = false;
+        for (char character : characters) {
+            boolean isSpace = character < 0x80
+                    ? character == ' ' | (character >= '\t' & character <= '\r')
+                    : CharMatcher.whitespace().matches(character);
+            characters[length] = isSpace ? ' ' : character;
+            length += isSpace & followsSpace ? 0 : 1;
+            followsSpace = isSpace;
+        }
+        return new String(characters, 0, length);
     }
 
     private static String moveYears(String text) {
@@ -381,9 +406,14 @@ final class TypedValues {
     }
 
     private static boolean startsMonth(String text, int index) {
-        return index + 3 <= text.length()
-                && "jfmasond".indexOf(text.charAt(index) | ' ') >= 0
-                && MONTH_PREFIXES.contains(text.substring(index, index + 3).toLowerCase(Locale.ROOT));
+        if (index + 3 > text.length()) {
+            return false;
+        }
+        int trigram = 0;
+        for (int position = index + 2; position >= index; position--) {
+            trigram = trigram << Byte.SIZE | Math.min(text.charAt(position), 0x80) | ' ';
+        }
+        return isMonthPrefix(trigram);
     }
 
     /** Returns the match unchanged if it is no date. */
@@ -442,8 +472,7 @@ final class TypedValues {
 
     /** Returns the other spellings of {@code value}, or nothing unless it is one date, timestamp or decimal. */
     static List<Reading> listReadings(String value) {
-        Matcher decimal = DECIMAL.matcher(value);
-        if (decimal.matches()) {
+        if (value.contains(".") && DECIMAL.matcher(value) instanceof Matcher decimal && decimal.matches()) {
             String stripped = decimal.group("whole") + "." + decimal.group("fraction");
             // Without its zeros, a small amount equals a dose or a count.
             Origin origin = stripped.length() > NormalizedText.DISTINCTIVE_LENGTH ? Origin.WHOLE : Origin.PART;
@@ -451,21 +480,23 @@ final class TypedValues {
                     .map(spelling -> new Reading(spelling, origin))
                     .toList();
         }
-        if (COMPACT_DATE.matcher(value).matches()) {
+        if (value.length() == COMPACT_DATE_LENGTH && COMPACT_DATE.matcher(value).matches()) {
             // It may also be a serial number, which must not label a date in public fields or code.
             return listIsoSpellings(separateCompactDates(value), false).stream()
                     .filter(spelling -> ISO_TEXT.matcher(spelling).matches())
                     .flatMap(date -> Stream.of(new Reading(date, Origin.GUESS), new Reading(date, Origin.AMBIGUOUS)))
                     .toList();
         }
-        Matcher iso = ISO_TIMESTAMP.matcher(value);
-        if (iso.matches()) {
+        if (value.contains(":") && ISO_TIMESTAMP.matcher(value) instanceof Matcher iso && iso.matches()) {
             return listTimestampReadings(iso.group("date") + " " + iso.group("time"))
                     .toList();
         }
-        if (value.length() > MAX_TIMESTAMP_LENGTH || CutText.DIGIT.countIn(value) < 3) {
-            return List.of();
-        }
+        return value.length() <= MAX_TIMESTAMP_LENGTH && countDigits(value) >= 3 && mayBeDate(value)
+                ? listDateReadings(value)
+                : List.of();
+    }
+
+    static List<Reading> listDateReadings(String value) {
         String normalized = moveYears(normalizeDates(value));
         Matcher date = DATE.matcher(normalized);
         if (!date.lookingAt()
@@ -479,6 +510,26 @@ final class TypedValues {
                 .filter(spelling -> ISO_TEXT.matcher(spelling).matches())
                 .flatMap(TypedValues::listTimestampReadings)
                 .toList();
+    }
+
+    /**
+     * Returns false only if {@link #listDateReadings} gives nothing. Without a month's name, a date is compact or has three numbers,
+     * and does not start with one of 3 digits.
+     */
+    static boolean mayBeDate(String value) {
+        int numberCount = 0;
+        for (int index = 0; index < value.length(); index++) {
+            char character = value.charAt(index);
+            if (character >= 0x80 || (AsciiClasses.isLetter(character) && startsMonth(value, index))) {
+                return true;
+            }
+            if (AsciiClasses.isDigit(character) && (index == 0 || !AsciiClasses.isDigit(value.charAt(index - 1)))) {
+                numberCount++;
+            }
+        }
+        boolean startsWithThreeDigits =
+                value.length() > 3 && countDigits(value.substring(0, 3)) == 3 && !AsciiClasses.isDigit(value.charAt(3));
+        return !startsWithThreeDigits && (numberCount >= 3 || hasDigitRun(value, COMPACT_DATE_LENGTH));
     }
 
     private static Stream<Reading> listTimestampReadings(String iso) {

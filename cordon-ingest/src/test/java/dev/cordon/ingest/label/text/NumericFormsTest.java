@@ -31,10 +31,10 @@ class NumericFormsTest {
             String text = generateText(random);
             if (NumericForms.isTimestampAfterMidnight(text.getBytes(UTF_8), 0, text.length())) {
                 acceptedCount++;
-                assertThat(Escapes.listDecodings(text, false)).containsOnly(text);
-                assertThat(Escapes.listDecodings(text, true)).containsOnly(text);
-                assertThat(Escapes.maskLetters(text, false)).isEmpty();
-                assertThat(Escapes.isUndecodable(text)).isFalse();
+                assertThat(Escapes.listDecodings(text, -1, false)).containsOnly(text);
+                assertThat(Escapes.listDecodings(text, -1, true)).containsOnly(text);
+                assertThat(Escapes.maskLetters(text, -1, false)).isEmpty();
+                assertThat(Escapes.isUndecodable(text, -1)).isFalse();
             }
         }
         assertThat(acceptedCount).isGreaterThan(10_000);
