@@ -10,7 +10,7 @@ import dev.cordon.local.ClusterStatus;
 import dev.cordon.local.LocalCluster;
 import dev.cordon.protocol.node.RegionalSettings;
 import dev.cordon.runtime.sample.SampleCatalog;
-import dev.cordon.runtime.sample.SampleTable;
+import dev.cordon.runtime.sample.SampleInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,9 +89,11 @@ final class TrainingRun {
 
     private static void runJobs(String cluster, Path data) throws IOException {
         Files.createDirectories(data);
-        Path policy = Files.writeString(data.resolve("policy.yaml"), SampleTable.POLICY);
-        Path table = Files.write(data.resolve("orders.csv"), new SampleTable().encodeCsv());
-        runCommand("ingest", cluster, "--wait", "--policy", policy, table, "/input");
+        for (SampleInput input : SampleCatalog.listInputs()) {
+            Path policy = Files.writeString(data.resolve("policy.yaml"), input.policy());
+            Path table = Files.write(data.resolve(input.name()), input.content().get());
+            runCommand("ingest", cluster, "--wait", "--policy", policy, table, "/input/" + input.name());
+        }
         Path manifest = writeManifest(data);
         for (String placement : List.of("untrusted", "trusted")) {
             runCommand(
@@ -117,15 +119,17 @@ final class TrainingRun {
         }
         ObjectNode manifest = Json.createObject();
         ArrayNode jobs = manifest.putArray("jobs");
-        for (Map<String, String> settings : SampleCatalog.listJobs()) {
-            String jobName = "sample-" + jobs.size();
-            ArrayNode arguments = jobs.addObject()
-                    .put("name", jobName)
-                    .put("jar", JAR_NAME)
-                    .put("class", SampleCatalog.MAIN_CLASS)
-                    .putArray("args");
-            settings.forEach((name, value) -> arguments.add("-D").add(name + "=" + value));
-            arguments.add("/input").add("${OUTPUT}/" + jobName);
+        for (SampleInput input : SampleCatalog.listInputs()) {
+            for (Map<String, String> settings : input.jobs()) {
+                String jobName = "sample-" + jobs.size();
+                ArrayNode arguments = jobs.addObject()
+                        .put("name", jobName)
+                        .put("jar", JAR_NAME)
+                        .put("class", SampleCatalog.MAIN_CLASS)
+                        .putArray("args");
+                settings.forEach((name, value) -> arguments.add("-D").add(name + "=" + value));
+                arguments.add("/input/" + input.name()).add("${OUTPUT}/" + jobName);
+            }
         }
         return Files.writeString(directory.resolve("samples.yaml"), manifest.toPrettyString());
     }

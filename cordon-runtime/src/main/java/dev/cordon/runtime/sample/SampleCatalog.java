@@ -5,6 +5,7 @@ import static dev.cordon.runtime.sample.SampleTable.ITEM;
 import static dev.cordon.runtime.sample.SampleTable.ORDER;
 import static dev.cordon.runtime.sample.SampleTable.STORE;
 
+import com.google.common.collect.Iterables;
 import dev.cordon.analysis.JobCode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,7 +41,8 @@ public final class SampleCatalog {
             }
         };
         Map<String, byte[]> classFiles = new HashMap<>();
-        for (Class<?> member : SampleJobs.class.getNestMembers()) {
+        for (Class<?> member : Iterables.concat(
+                List.of(SampleJobs.class.getNestMembers()), List.of(DeliveryJobs.class.getNestMembers()))) {
             ClassReader reader = new ClassReader(member.getName());
             ClassWriter writer = new ClassWriter(0);
             reader.accept(new ClassRemapper(writer, remapper), 0);
@@ -49,8 +51,49 @@ public final class SampleCatalog {
         return new JobCode(classFiles, List.of());
     }
 
-    /** Returns the settings of each job. */
-    public static List<Map<String, String>> listJobs() {
+    public static List<SampleInput> listInputs() {
+        return List.of(
+                new SampleInput("orders.csv", SampleTable.POLICY, () -> new SampleTable().encodeCsv(), listOrderJobs()),
+                new SampleInput(
+                        "deliveries.csv",
+                        "format: csv\n" + DeliveryTable.COLUMNS,
+                        () -> new DeliveryTable().encodeCsv(),
+                        listDeliveryJobs()),
+                new SampleInput(
+                        "deliveries.jsonl",
+                        "format: jsonl\n" + DeliveryTable.COLUMNS,
+                        () -> new DeliveryTable().encodeJsonLines(),
+                        List.of(
+                                createJob(
+                                        DeliveryTable.DEPOT,
+                                        DeliveryJobs.JsonTotalsMapper.class,
+                                        DeliveryJobs.Totals.class,
+                                        DeliveryJobs.TotalsReducer.class),
+                                createJob(
+                                        DeliveryTable.RECIPIENT,
+                                        DeliveryJobs.JsonEventMapper.class,
+                                        Text.class,
+                                        DeliveryJobs.HistoryReducer.class))));
+    }
+
+    private static List<Map<String, String>> listDeliveryJobs() {
+        List<Map<String, String>> jobs = new ArrayList<>();
+        for (int key : List.of(DeliveryTable.SHIPPED, DeliveryTable.RECIPIENT)) {
+            jobs.add(createJob(key, DeliveryJobs.FeeMapper.class, Text.class, DeliveryJobs.DecimalSumReducer.class));
+            jobs.add(createJob(
+                    key, DeliveryJobs.DueDayMapper.class, LongWritable.class, DeliveryJobs.MedianReducer.class));
+            jobs.add(createJob(
+                    key, DeliveryJobs.TotalsMapper.class, DeliveryJobs.Totals.class, DeliveryJobs.TotalsReducer.class));
+            jobs.add(createJob(key, DeliveryJobs.EventMapper.class, Text.class, DeliveryJobs.LatestReducer.class));
+        }
+        jobs.add(createJob(
+                DeliveryTable.PARCEL, DeliveryJobs.EventMapper.class, Text.class, DeliveryJobs.HistoryReducer.class));
+        jobs.add(createSum(DeliveryTable.DEPOT, DeliveryJobs.DepotCountMapper.class));
+        return jobs;
+    }
+
+    /** Returns the settings of each job over a {@link SampleTable}. */
+    static List<Map<String, String>> listOrderJobs() {
         List<Map<String, String>> jobs = new ArrayList<>();
         for (int key : List.of(STORE, CUSTOMER, ORDER, ITEM)) {
             jobs.add(createSum(key, SampleJobs.QuantityMapper.class));
@@ -88,6 +131,8 @@ public final class SampleCatalog {
     }
 
     private static String renameClass(String className) {
-        return className.replace(SampleJobs.class.getName(), MAIN_CLASS);
+        return className
+                .replace(SampleJobs.class.getName(), MAIN_CLASS)
+                .replace(DeliveryJobs.class.getName(), "samples.DeliveryJobs");
     }
 }

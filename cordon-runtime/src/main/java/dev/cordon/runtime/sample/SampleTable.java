@@ -12,8 +12,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** Invented orders with reviews. They are the same in every process, and depend on no data of any cluster. */
-public final class SampleTable {
-    public static final String POLICY = """
+final class SampleTable {
+    static final String POLICY = """
             format: csv
             label_column: labels
             columns: {customer: sensitive, order: public, store: public, item: public, day: public,
@@ -43,7 +43,7 @@ public final class SampleTable {
     private final List<List<String>> rows =
             IntStream.range(0, ROW_COUNT).mapToObj(this::createRow).toList();
 
-    public byte[] encodeCsv() {
+    byte[] encodeCsv() {
         StringBuilder csv = new StringBuilder(String.join(",", NAMES)).append('\n');
         rows.forEach(row -> csv.append(String.join(",", row)).append('\n'));
         return csv.toString().getBytes(UTF_8);

@@ -36,7 +36,7 @@ public final class SanitizedSamples {
         JobCode code = SampleCatalog.readCode();
         MapperAnalyzer analyzer = new MapperAnalyzer(code);
         List<UntrustedCode> jobs = new ArrayList<>();
-        SampleCatalog.listJobs().forEach(settings -> jobs.add(createCode(code, analyzer, settings)));
+        SampleCatalog.listOrderJobs().forEach(settings -> jobs.add(createCode(code, analyzer, settings)));
         try (Arena arena = Arena.ofConfined()) {
             // Real blocks are mapped files, and compiled code depends on the kind of segment.
             MemorySegment bytes = arena.allocateFrom(ValueLayout.JAVA_BYTE, new SampleTable().encodeSanitizedBlock());

@@ -2,9 +2,9 @@ package dev.cordon.runtime.sample;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
+import dev.cordon.runtime.ThreadCpuTime;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +24,9 @@ public final class WarmUp {
 
     private static final Duration IDLE_INTERVAL = Duration.ofMillis(50);
 
-    /** A worker that was busy for this long has compiled the engine on real jobs. */
-    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private long checkNanos = System.nanoTime();
+    private long otherCpuNanos;
 
     /** Calls {@code pause} between steps that each take a fraction of a second. */
     public interface Work {
@@ -43,26 +44,29 @@ public final class WarmUp {
 
     private static void runWork(Work work) {
         Logger logger = LoggerFactory.getLogger(WarmUp.class);
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         try {
-            waitUntilIdle(deadlineNanos);
-            work.run(() -> waitUntilIdle(deadlineNanos));
+            WarmUp warmUp = new WarmUp();
+            warmUp.waitUntilIdle();
+            work.run(warmUp::waitUntilIdle);
             logger.info("The warm-up is complete");
         } catch (Exception | OutOfMemoryError e) {
             logger.info("The warm-up ended with {}", e.getClass().getName());
         }
     }
 
-    /** Yields to tasks, to an ingest, and to the compilers. */
-    private static void waitUntilIdle(long deadlineNanos) {
-        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        long startCpuNanos;
-        do {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new CancellationException("The worker was not idle within " + TIMEOUT);
-            }
-            startCpuNanos = system.getProcessCpuTime();
+    /** Yields to tasks, to an ingest, and to the compilers, if they have used CPU time during the last step. */
+    private void waitUntilIdle() {
+        while (!wereOtherThreadsIdle()) {
             Uninterruptibles.sleepUninterruptibly(IDLE_INTERVAL);
-        } while (system.getProcessCpuTime() - startCpuNanos > IDLE_INTERVAL.toNanos() / 4);
+        }
+    }
+
+    /** Covers the time since the last call. */
+    private boolean wereOtherThreadsIdle() {
+        long previousNanos = checkNanos;
+        long previousCpuNanos = otherCpuNanos;
+        checkNanos = System.nanoTime();
+        otherCpuNanos = system.getProcessCpuTime() - ThreadCpuTime.readNanos();
+        return otherCpuNanos - previousCpuNanos < (checkNanos - previousNanos) / 4;
     }
 }

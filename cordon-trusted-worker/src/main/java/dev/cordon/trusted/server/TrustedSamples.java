@@ -1,11 +1,14 @@
 package dev.cordon.trusted.server;
 
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.OriginalView;
 import dev.cordon.ingest.block.EncodedBlock;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.testing.MemoryIngest;
+import dev.cordon.protocol.MapStrategy;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.job.JobSpec;
 import dev.cordon.protocol.job.Split;
@@ -27,8 +30,8 @@ import dev.cordon.runtime.map.BlockMapper.MapSummary;
 import dev.cordon.runtime.map.Interleaver;
 import dev.cordon.runtime.map.Residues;
 import dev.cordon.runtime.sample.SampleCatalog;
+import dev.cordon.runtime.sample.SampleInput;
 import dev.cordon.runtime.sample.SampleSlice;
-import dev.cordon.runtime.sample.SampleTable;
 import dev.cordon.runtime.sample.WarmUp;
 import dev.cordon.runtime.shuffle.ByteLog;
 import dev.cordon.runtime.shuffle.Shuffle;
@@ -47,10 +50,11 @@ import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.lib.reduce.WrappedReducer;
 import org.jspecify.annotations.Nullable;
 
-/** The warm-up of a trusted worker: it plans the sample jobs, completes their results and reduces them. */
+/** The warm-up of a trusted worker: it plans the jobs of one sample input, maps it in each way, and reduces the output. */
 final class TrustedSamples {
-    private static final int SLICE_COUNT = 6;
+    private static final int SLICE_COUNT = 4;
 
+    private final SampleInput sample;
     private final MemoryIngest.IngestedFile file;
     private final ByteBuffer original;
     private final FileEntry input;
@@ -64,21 +68,37 @@ final class TrustedSamples {
             Shuffle.MapOutputBuffer buffer,
             @Nullable SanitizedMapResult result) {}
 
-    TrustedSamples(Path spillDirectory) throws IOException {
-        byte[] csv = new SampleTable().encodeCsv();
-        file = MemoryIngest.ingest(SampleTable.POLICY, csv);
+    TrustedSamples(SampleInput sample, Path spillDirectory) throws IOException {
+        this.sample = sample;
+        byte[] content = sample.content().get();
+        file = MemoryIngest.ingest(sample.policy(), content);
         EncodedBlock block = file.blocks().getFirst();
         // Real blocks are mapped files, and compiled code depends on the kind of buffer.
         original = ByteBuffer.allocateDirect(block.originalBytes().length).put(0, block.originalBytes());
         input = FileEntry.newBuilder()
-                .setPath("/orders.csv")
-                .setLength(csv.length)
+                .setPath("/" + sample.name())
+                .setLength(content.length)
                 .setTable(file.table())
                 .addBlocks(block.block())
                 .build();
-        location =
-                new BlockContext(input.getPath(), 0, csv.length, List.of(new BlockMapper.SplitRange(0, csv.length, 0)));
+        location = new BlockContext(
+                input.getPath(), 0, content.length, List.of(new BlockMapper.SplitRange(0, content.length, 0)));
         spillSpace = new SpillSpace(spillDirectory, Runtime.getRuntime().maxMemory() / 16);
+    }
+
+    /** Runs the jobs of every sample input {@code roundCount} times. */
+    static void runRounds(int roundCount, Path spillDirectory, Runnable pause)
+            throws IOException, InterruptedException {
+        List<TrustedSamples> inputs = new ArrayList<>();
+        for (SampleInput sample : SampleCatalog.listInputs()) {
+            pause.run();
+            inputs.add(new TrustedSamples(sample, spillDirectory));
+        }
+        for (int round = 0; round < roundCount; round++) {
+            for (TrustedSamples input : inputs) {
+                input.runJobs(pause);
+            }
+        }
     }
 
     /** Runs every sample job, from new classes, and returns the number of those that were offloaded. */
@@ -91,30 +111,35 @@ final class TrustedSamples {
                 _ -> OriginalBlock.open(original).getSanitizedView());
         BlockView sanitized = OriginalBlock.open(original).getSanitizedView();
         List<Job> jobs = new ArrayList<>();
-        for (Map<String, String> settings : SampleCatalog.listJobs()) {
-            if (jobs.size() % WarmUp.JOBS_PER_STEP == 0) {
-                pause.run();
+        for (Map<String, String> settings : sample.jobs()) {
+            pause.run();
+            if (planJob(planner, code, settings, sanitized) instanceof Job job) {
+                jobs.add(job);
             }
-            jobs.add(planJob(planner, code, settings, sanitized));
         }
         for (int slice = 0; slice < SLICE_COUNT; slice++) {
-            pause.run();
             OriginalView block = OriginalBlock.open(original);
-            List<SampleSlice<MapSummary>> slices = new ArrayList<>();
-            for (Job job : jobs) {
-                slices.add(beginSlice(job, block, slice));
+            for (List<Job> step : Lists.partition(jobs, WarmUp.JOBS_PER_STEP)) {
+                pause.run();
+                List<SampleSlice<MapSummary>> slices = new ArrayList<>();
+                for (Job job : step) {
+                    slices.add(beginSlice(job, block, slice));
+                }
+                Interleaver.mapSlices(slices);
             }
-            Interleaver.mapSlices(slices);
         }
-        pause.run();
         for (Job job : jobs) {
+            pause.run();
+            compareWithUnmodified(job);
             runReducer(job);
         }
-        JobClassLoaders.releaseCode(code);
+        JobRuntime.releaseCode(code);
         return resultsBySettings.size();
     }
 
-    private Job planJob(AnalyzingPlanner planner, JobCode code, Map<String, String> settings, BlockView sanitized)
+    /** Returns null for a job that is only planned, since its mapper keeps state. */
+    private @Nullable Job planJob(
+            AnalyzingPlanner planner, JobCode code, Map<String, String> settings, BlockView sanitized)
             throws IOException {
         JobSpec spec = JobSpec.newBuilder()
                 .addSplits(Split.newBuilder().setLength(input.getLength()))
@@ -123,6 +148,9 @@ final class TrustedSamples {
                 .build();
         JobConf configuration = JobConfigurations.create(settings, JobClassLoaders.getSharedLoader(code));
         JobPlan plan = planner.planJob(0, spec, code, configuration, List.of(input), System.nanoTime());
+        if (plan.hasReplay()) {
+            return null;
+        }
         if (plan.hasUntrustedCode() && !resultsBySettings.containsKey(settings)) {
             UntrustedCode untrusted =
                     UntrustedCode.parseFrom(plan.getUntrustedCode().getCode());
@@ -132,6 +160,7 @@ final class TrustedSamples {
                             .beginBlock(sanitized, UntrustedJobSlice.getDefaultInstance())
                             .finish());
         }
+        MapStrategy.of(plan).getBlockPlan().getColumnSettingsMap().forEach(configuration::set);
         JobRuntime runtime =
                 new JobRuntime(new LoadedJob(code, configuration, plan.getMapperTraits()), plan.getReducerDecomposed());
         return new Job(runtime, runtime.getShuffle().createBuffer(spillSpace), resultsBySettings.get(settings));
@@ -141,7 +170,7 @@ final class TrustedSamples {
         BlockMapper mapper = job.runtime.acquireMapper();
         EmissionBatch batch = new EmissionBatch();
         // The trusted pool also maps some blocks of an offloaded job whole.
-        SanitizedMapResult result = slice == SLICE_COUNT - 1 ? null : job.result;
+        SanitizedMapResult result = slice % 2 == 1 ? null : job.result;
         return new SampleSlice<>(
                 result == null
                         ? mapper.beginOriginal(block, location, batch)
@@ -162,6 +191,19 @@ final class TrustedSamples {
                                 batch);
                     }
                 });
+    }
+
+    /** As for a job's first block. The unmodified classes also run the parsers of the JDK and of shared libraries. */
+    private void compareWithUnmodified(Job job) {
+        OriginalView block = OriginalBlock.open(original);
+        BlockMapper mapper = job.runtime.acquireMapper();
+        EmissionBatch actual = new EmissionBatch();
+        EmissionBatch expected = new EmissionBatch();
+        mapper.beginOriginal(block, location, actual).finish();
+        mapper.beginUnmodified(block, block::readParts, location, expected).finish();
+        Preconditions.checkState(
+                job.runtime.getShuffle().matches(0, new Shuffle.Emissions(new EmissionBatch()), actual, expected),
+                "The rewritten mapper of a sample job differs from the unmodified one");
     }
 
     @SuppressWarnings("unchecked")

@@ -32,12 +32,8 @@ public final class TrustedWorkerMain {
             NodeProcess.haltOnShutdown();
             JobProcessMain.initializeProcess(Isolation.ISOLATION_SHARED);
             startWorker(transport);
-            WarmUp.start(pause -> {
-                TrustedSamples samples = new TrustedSamples(Path.of(System.getProperty("java.io.tmpdir")));
-                for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
-                    samples.runJobs(pause);
-                }
-            });
+            WarmUp.start(pause -> TrustedSamples.runRounds(
+                    WARM_UP_ROUND_COUNT, Path.of(System.getProperty("java.io.tmpdir")), pause));
         });
     }
 
