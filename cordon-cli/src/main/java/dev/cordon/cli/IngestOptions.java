@@ -102,8 +102,10 @@ final class IngestOptions {
                 bar.printLine("Waiting to search the blocks that left earlier: " + failure);
             }
             bar.update(0, "searching the blocks that left earlier");
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(POLL_MILLIS));
-            search = Ingester.withdrawOutdatedBlocks(transport, SEARCH_TIMEOUT);
+            if (search.getSearchId() == 0) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(POLL_MILLIS));
+            }
+            search = Ingester.waitForSearch(transport, SEARCH_TIMEOUT, search.getSearchId());
         }
         if (!search.getIsComplete()) {
             bar.printLine(

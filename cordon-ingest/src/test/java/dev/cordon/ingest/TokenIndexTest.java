@@ -2,6 +2,7 @@ package dev.cordon.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.Sets;
 import dev.cordon.format.SanitizedBlock;
@@ -137,6 +138,15 @@ class TokenIndexTest {
         assertThat(compareWithFullSearch(new IndexMemory(directory, _ -> 0))).isZero();
     }
 
+    @Test
+    void indexThatRunsOutOfDiskSpaceWithinAColumnFindsTheSameColumns() throws IOException {
+        IndexMemory memory = new IndexMemory(directory, mappedBytes -> (4 << 20) - mappedBytes);
+        memory.allocate(28 << 15);
+
+        assertThat(compareWithFullSearch(memory)).isPositive();
+        assertThatIOException().isThrownBy(() -> memory.allocate(1 << 15));
+    }
+
     /** Returns the number of searches that the index has skipped. */
     private static int compareWithFullSearch(IndexMemory memory) throws IOException {
         int matchCount = 0;
@@ -147,7 +157,7 @@ class TokenIndexTest {
                     IntStream.range(0, 80).mapToObj(_ -> generateValue(random)).toList();
             MemoryIngest.IngestedFile file = ingestVisits(random, values);
             OriginalBlock block = openBlock(file);
-            TokenIndex index = new TokenIndex(memory);
+            TokenIndex index = seed % 2 == 0 ? new TokenIndex(memory) : new TokenIndex(memory, 50 * seed);
             EntrySet entries = new EntrySet();
             List<long[]> changedKeys = new ArrayList<>();
             List<Integer> withdrawnColumns = new ArrayList<>();

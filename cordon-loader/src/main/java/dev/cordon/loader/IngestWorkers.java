@@ -127,9 +127,10 @@ final class IngestWorkers implements BlockWriter {
     }
 
     /** Asks the worker that leads the background search, so that it is not done twice. */
-    WithdrawOutdatedBlocksResponse withdrawOutdatedBlocks(Duration timeout) throws IOException {
+    WithdrawOutdatedBlocksResponse withdrawOutdatedBlocks(Duration timeout, long searchId) throws IOException {
         WithdrawOutdatedBlocksRequest request = WithdrawOutdatedBlocksRequest.newBuilder()
                 .setWaitMillis(timeout.toMillis())
+                .setSearchId(searchId)
                 .build();
         return callWorker(Comparator.comparing(worker -> worker.id), stub -> stub.withdrawOutdatedBlocks(request));
     }

@@ -377,7 +377,14 @@ public final class Ingester implements AutoCloseable {
     /** Has the workers search the released blocks for later labels, and waits for that up to {@code timeout}. */
     public static WithdrawOutdatedBlocksResponse withdrawOutdatedBlocks(Transport transport, Duration timeout)
             throws IOException {
-        return new IngestWorkers(transport, StorageClient.create(transport).blobs()).withdrawOutdatedBlocks(timeout);
+        return waitForSearch(transport, timeout, 0);
+    }
+
+    /** As {@link #withdrawOutdatedBlocks}, but goes on waiting for the search whose ID an incomplete response gave. */
+    public static WithdrawOutdatedBlocksResponse waitForSearch(Transport transport, Duration timeout, long searchId)
+            throws IOException {
+        return new IngestWorkers(transport, StorageClient.create(transport).blobs())
+                .withdrawOutdatedBlocks(timeout, searchId);
     }
 
     /** Whether the last operation may have taken blocks from the untrusted pool, by a replacement or a hold. */

@@ -462,7 +462,14 @@ final class Namespace {
     void withdrawBlocks(WithdrawBlocks request) {
         Multimap<Long, WithdrawnBlock> blocksByVersion =
                 Multimaps.index(request.getBlocksList(), WithdrawnBlock::getFileVersion);
-        for (FileVersion file : listVersions(ROOT)) {
+        List<FileVersion> named = request.getBlocksList().stream()
+                .flatMap(block -> nodes.get(block.getPath()) instanceof FileVersion file
+                                && file.getVersion() == block.getFileVersion()
+                        ? Stream.of(file)
+                        : Stream.empty())
+                .distinct()
+                .toList();
+        for (FileVersion file : named.size() == blocksByVersion.keySet().size() ? named : listVersions(ROOT)) {
             if (blocksByVersion.containsKey(file.getVersion())) {
                 file.withdrawBlocks(blocksByVersion.get(file.getVersion()), keepsFieldsWithheld() ? lastVersion : 0);
                 changedFiles.add(file);

@@ -6,6 +6,7 @@ import dev.cordon.coordinator.JobCatalog;
 import dev.cordon.coordinator.JobCatalog.RunningJob;
 import dev.cordon.protocol.InputManifest;
 import dev.cordon.protocol.catalog.Publish;
+import dev.cordon.protocol.catalog.Rename;
 import dev.cordon.protocol.catalog.WithdrawBlocks;
 import dev.cordon.protocol.catalog.WithdrawnBlock;
 import dev.cordon.protocol.cataloglog.AddReplicas;
@@ -82,6 +83,28 @@ class ManifestTest {
 
         assertThat(report.getInputSanitizedBytes()).isEqualTo(300);
         assertThat(report.getInputWithdrawnBytes()).isEqualTo(130);
+    }
+
+    @Test
+    void withdrawalReachesAVersionThatHasLeftItsPath() {
+        driver.replaceFiles(driver.createFile("/in/a", "", "s1"), driver.createFile("/in/b", "", "s2"));
+        WithdrawBlocks.Builder request = WithdrawBlocks.newBuilder();
+        for (String path : List.of("/in/a", "/in/b")) {
+            FileEntry file = driver.getFile(path, 0);
+            request.addBlocksBuilder()
+                    .setPath(path)
+                    .setFileVersion(file.getVersion())
+                    .setSanitizedId(file.getBlocks(0).getSanitizedId());
+        }
+        driver.applyChange(driver.createChange()
+                .setRename(Rename.newBuilder().setSource("/in/b").setTarget("/in/c")));
+        driver.replaceFiles(driver.createFile("/in/b", "", "s2"));
+
+        driver.applyChange(driver.createChange().setWithdrawBlocks(request));
+
+        assertThat(List.of("/in/a", "/in/b", "/in/c"))
+                .map(path -> driver.getFile(path, 0).getWithdrawnIdsCount())
+                .containsExactly(1, 0, 1);
     }
 
     @Test

@@ -9,7 +9,6 @@ import dev.cordon.ingest.label.entry.IndexMemory;
 import dev.cordon.ingest.label.index.LaterLabels;
 import dev.cordon.ingest.label.index.TokenIndex;
 import dev.cordon.ingest.table.Schema;
-import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.BlockRemainder;
 import dev.cordon.protocol.files.Table;
@@ -23,10 +22,7 @@ import dev.cordon.trusted.WorkerContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** This worker's part of the search for later labels. It keeps an index of each local block that it has searched. */
@@ -39,7 +35,6 @@ final class BlockSearch {
     private final LocalBlockWriter cores;
     private final IndexMemory memory;
     private final Map<Key, TokenIndex> indexes = new ConcurrentHashMap<>();
-    private volatile long purgeCount;
 
     /** A relabeling may keep a blob under another policy. */
     private record Key(String blobId, Table table) {}
@@ -50,7 +45,6 @@ final class BlockSearch {
         this.dictionary = dictionary;
         this.cores = cores;
         memory = new IndexMemory(dictionary.getDirectory());
-        context.addPurgeAction(this::erasePurgedIndexes);
         context.addReconciliationAction(this::eraseDeletedIndexes);
     }
 
@@ -76,6 +70,9 @@ final class BlockSearch {
         Schema schema = Schema.parse(table);
         SearchBlocksResponse.Builder response = SearchBlocksResponse.newBuilder();
         for (int blockIndex = 0; blockIndex < request.getBlocksCount(); blockIndex++) {
+            if (request.getIsIndexing() && memory.isFull()) {
+                break;
+            }
             Block block = request.getBlocks(blockIndex);
             OriginalBlock original = OriginalBlock.open(storage.blobs().readBlob(block));
             Key key = new Key(block.getBlobId(), table);
@@ -126,26 +123,10 @@ final class BlockSearch {
                 .build();
     }
 
-    /** A purge action precedes the deletion of the purged blobs. */
-    private void erasePurgedIndexes(PurgeState state) throws IOException {
-        if (state.getPurgeCount() != purgeCount && !indexes.isEmpty()) {
-            Set<String> releasedIds = storage.catalog().listReleasedFiles().stream()
-                    .flatMap(file -> file.getBlocksList().stream())
-                    .map(Block::getBlobId)
-                    .collect(Collectors.toSet());
-            retainIndexes(releasedIds::contains);
-        }
-        purgeCount = state.getPurgeCount();
-    }
-
-    /** Erases the indexes of the blobs that this worker no longer has. */
+    /** Erases the indexes of the blobs that this worker no longer has. A worker confirms a purge only after this. */
     private void eraseDeletedIndexes() {
-        retainIndexes(blobStore::hasBlob);
-    }
-
-    private void retainIndexes(Predicate<String> isRetainedBlob) {
         indexes.forEach((key, index) -> {
-            if (!isRetainedBlob.test(key.blobId()) && indexes.remove(key, index)) {
+            if (!blobStore.hasBlob(key.blobId()) && indexes.remove(key, index)) {
                 index.erase();
             }
         });

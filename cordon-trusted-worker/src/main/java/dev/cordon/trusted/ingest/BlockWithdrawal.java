@@ -1,6 +1,8 @@
 package dev.cordon.trusted.ingest;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.catalog.NodeState;
@@ -14,6 +16,7 @@ import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
 import dev.cordon.protocol.ingest.SearchBlocksRequest;
 import dev.cordon.protocol.ingest.SelectBlocksRequest;
+import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksRequest;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
@@ -38,9 +41,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -76,6 +77,9 @@ final class BlockWithdrawal {
     private final ScheduledExecutorService leader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("block-withdrawal").factory());
 
+    private final SharedRequests<WithdrawOutdatedBlocksResponse> searches =
+            new SharedRequests<>(leader, this::searchBlocks);
+
     /** The blocks that are done for one version of the dictionary. */
     private final Set<TargetKey> searchedBlocks = ConcurrentHashMap.newKeySet();
 
@@ -108,14 +112,15 @@ final class BlockWithdrawal {
         context.addStopAction(leader::shutdownNow);
     }
 
-    /** Starts a search unless one is running, and waits up to {@code timeout} for its result. */
-    WithdrawOutdatedBlocksResponse requestSearch(Duration timeout) throws IOException {
-        Future<WithdrawOutdatedBlocksResponse> result = leader.submit(this::searchBlocks);
+    /** Waits for the search that the request names, or else for the next one that starts. */
+    WithdrawOutdatedBlocksResponse requestSearch(WithdrawOutdatedBlocksRequest request) throws IOException {
+        SharedRequests.Request<WithdrawOutdatedBlocksResponse> search = searches.joinRequest(request.getSearchId());
         try {
-            return result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            return search.result().get(request.getWaitMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
-            result.cancel(false);
-            return WithdrawOutdatedBlocksResponse.getDefaultInstance();
+            return WithdrawOutdatedBlocksResponse.newBuilder()
+                    .setSearchId(search.id())
+                    .build();
         } catch (ExecutionException e) {
             return WithdrawOutdatedBlocksResponse.newBuilder()
                     .setFailure(String.valueOf(e.getCause()))
@@ -188,28 +193,23 @@ final class BlockWithdrawal {
     private boolean searchFiles(List<FileEntry> files, String version, String indexHash)
             throws IOException, ExecutionException, InterruptedException {
         List<String> workerIds = listLiveWorkers();
-        List<Callable<Batch>> selections = new ArrayList<>();
+        ListMultimap<String, Callable<Batch>> selections = ArrayListMultimap.create();
         listTargets(files, version, workerIds)
                 .forEach((destination, targets) -> Lists.partition(targets, BLOCKS_PER_SELECTION)
-                        .forEach(batch -> selections.add(() -> selectTargets(destination, batch, indexHash))));
-        int threadCount = Math.max(1, workerIds.size()) * transport.getConfig().threadCount();
-        boolean hasWithdrawn = false;
-        try (ExecutorService callers =
-                Executors.newFixedThreadPool(threadCount, Thread.ofVirtual().factory())) {
-            Collections.shuffle(selections);
-            List<Callable<Boolean>> calls = new ArrayList<>();
-            for (Future<Batch> selection : callers.invokeAll(selections)) {
-                Batch selected = selection.get();
-                Lists.partition(selected.targets(), BLOCKS_PER_CALL)
-                        .forEach(batch -> calls.add(
-                                () -> searchOnAnyWorker(selected.destination(), batch, indexHash, workerIds)));
-            }
-            Collections.shuffle(calls);
-            for (Future<Boolean> result : callers.invokeAll(calls)) {
-                hasWithdrawn |= result.get();
-            }
+                        .forEach(batch -> selections.put(
+                                destination.workerId(), () -> selectTargets(destination, batch, indexHash))));
+        int callsPerWorker = transport.getConfig().threadCount();
+        ListMultimap<String, Callable<Boolean>> calls = ArrayListMultimap.create();
+        // A search that can withdraw a block precedes the building of indexes.
+        for (Batch selected : WorkerQueues.runCalls(selections, callsPerWorker).stream()
+                .sorted(Comparator.comparing(batch -> batch.destination().isIndexing()))
+                .toList()) {
+            Lists.partition(selected.targets(), BLOCKS_PER_CALL)
+                    .forEach(batch -> calls.put(
+                            selected.destination().workerId(),
+                            () -> searchOnAnyWorker(selected.destination(), batch, indexHash, workerIds)));
         }
-        return hasWithdrawn;
+        return WorkerQueues.runCalls(calls, callsPerWorker).contains(true);
     }
 
     private Map<Destination, List<Target>> listTargets(List<FileEntry> files, String version, List<String> workerIds) {
@@ -225,6 +225,7 @@ final class BlockWithdrawal {
             for (Block block : file.getBlocksList()) {
                 WithdrawnBlock id = WithdrawnBlock.newBuilder()
                         .setFileVersion(file.getVersion())
+                        .setPath(file.getPath())
                         .setSanitizedId(block.getSanitizedId())
                         .build();
                 BlockRemainder remainder = file.getRemaindersByWithdrawnIdMap().get(block.getSanitizedId());
@@ -378,6 +379,7 @@ final class BlockWithdrawal {
                         .setTable(destination.table())
                         .addAllBlocks(Lists.transform(batch, Target::block))
                         .setDictionaryIndexHash(indexHash)
+                        .setIsIndexing(destination.isIndexing())
                         .build())
                 .getRemaindersByBlockIndexMap();
         Duration pause = searchTime.elapsed().multipliedBy(destination.isIndexing() ? 0 : PAUSE_RATIO);

@@ -30,7 +30,6 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
 /** Labels batches of records, and encodes and stores blocks, for ingesting clients. */
@@ -114,7 +113,7 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     public void withdrawOutdatedBlocks(
             WithdrawOutdatedBlocksRequest request, StreamObserver<WithdrawOutdatedBlocksResponse> response) {
         if (admitRequest(response)) {
-            sendResult(response, () -> withdrawal.requestSearch(Duration.ofMillis(request.getWaitMillis())));
+            sendResult(response, () -> withdrawal.requestSearch(request));
         }
     }
 

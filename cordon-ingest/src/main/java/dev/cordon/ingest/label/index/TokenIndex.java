@@ -1,14 +1,13 @@
 package dev.cordon.ingest.label.index;
 
-import com.google.common.util.concurrent.RateLimiter;
 import dev.cordon.format.BlockView;
 import dev.cordon.format.ColumnVector;
+import dev.cordon.ingest.label.dictionary.Dictionary;
 import dev.cordon.ingest.label.dictionary.DictionaryState;
 import dev.cordon.ingest.label.entry.ChangedKeys;
 import dev.cordon.ingest.label.entry.IndexMemory;
 import dev.cordon.ingest.label.text.Subject;
 import dev.cordon.ingest.table.Schema;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,8 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The index of one block's tokens and subjects: the {@link Postings} of a search by {@link LaterLabels}. The search of a
@@ -26,24 +23,30 @@ import org.slf4j.LoggerFactory;
  * This holds under every matching rule. Only such rows are searched again. Thread-safe.
  */
 public final class TokenIndex {
-    private static final Logger LOGGER = LoggerFactory.getLogger(TokenIndex.class);
-
-    /** Once the indexes have their share of the disk, every further column fails in every search. */
-    private static final RateLimiter WARNING_LIMITER = RateLimiter.create(1.0 / 60);
-
     /** A column that was searched in part this many times is then searched whole, which drops its superseded postings. */
     private static final int MAX_SEARCHES_PER_COLUMN = 64;
 
     private final IndexMemory memory;
+    private final int maxLoggedReads;
     private final Map<Integer, ColumnIndex> indexesByColumn = new HashMap<>();
     private DictionaryState.@Nullable Position position;
     private int rowCount;
 
     /** Each row is among {@code pendingRows}, or has postings for all that a search without a match has read. */
-    private record ColumnIndex(List<Postings> searches, BitSet pendingRows) {}
+    private static final class ColumnIndex {
+        final List<Postings> postings = new ArrayList<>(1);
+        final BitSet pendingRows = new BitSet();
+        int searchCount;
+    }
 
     public TokenIndex(IndexMemory memory) {
+        this(memory, ReadLog.DEFAULT_MAX_READS);
+    }
+
+    /** @param maxLoggedReads bounds the heap of a search, which writes its postings after this many reads */
+    public TokenIndex(IndexMemory memory, int maxLoggedReads) {
         this.memory = memory;
+        this.maxLoggedReads = maxLoggedReads;
     }
 
     /** Returns false only if no column but the withdrawn ones shows a value of the dictionary. */
@@ -54,8 +57,8 @@ public final class TokenIndex {
         ChangedKeys changedKeys = state.findChangesSince(position);
         boolean hasPendingRows = false;
         for (Map.Entry<Integer, ColumnIndex> column : indexesByColumn.entrySet()) {
-            BitSet pendingRows = column.getValue().pendingRows();
-            for (Postings postings : column.getValue().searches()) {
+            BitSet pendingRows = column.getValue().pendingRows;
+            for (Postings postings : column.getValue().postings) {
                 postings.findOutdated(
                         state.getDictionary(), changedKeys, index -> postings.takeRows(index, rowCount, pendingRows));
             }
@@ -79,50 +82,46 @@ public final class TokenIndex {
         if (position == null) {
             rowCount = sanitized.getRowCount();
             LaterLabels.listSearchedColumns(sanitized, schema)
-                    .forEach(column -> indexesByColumn.put(column, new ColumnIndex(new ArrayList<>(), new BitSet())));
+                    .forEach(column -> indexesByColumn.put(column, new ColumnIndex()));
             indexesByColumn.values().forEach(this::resetColumn);
             position = state.getPosition();
         }
         List<Integer> matchingColumns = new ArrayList<>();
         @Nullable Subject[] subjectsByRow = new Subject[rowCount];
+        ReadLog log = new ReadLog(maxLoggedReads);
         for (int column : needsSearch(state, withdrawnColumns) ? indexesByColumn.keySet() : List.<Integer>of()) {
             ColumnIndex index = Objects.requireNonNull(indexesByColumn.get(column));
-            if (index.pendingRows().isEmpty() || withdrawnColumns.contains(column)) {
+            if (index.pendingRows.isEmpty() || withdrawnColumns.contains(column)) {
                 continue;
             }
             ColumnVector vector = sanitized.getColumn(column);
-            addRowsWithEqualCodes(vector, index.pendingRows());
-            if (index.searches().size() == MAX_SEARCHES_PER_COLUMN
-                    || index.pendingRows().cardinality() > rowCount / 2) {
+            addRowsWithEqualCodes(vector, index.pendingRows);
+            if (index.searchCount == MAX_SEARCHES_PER_COLUMN || index.pendingRows.cardinality() > rowCount / 2) {
                 resetColumn(index);
             }
-            PostingsRecorder recorder = new PostingsRecorder(state.getDictionary(), rowCount);
-            if (new LaterLabels(sanitized, schema, recorder, originalColumns, subjectsByRow)
-                    .occurInRows(vector, column, index.pendingRows(), recorder::selectRow)) {
+            PostingsRecorder recorder = memory.isFull()
+                    ? null
+                    : new PostingsRecorder(state.getDictionary(), rowCount, memory, log, index.postings::add);
+            Dictionary dictionary = recorder == null ? state.getDictionary() : recorder;
+            if (new LaterLabels(sanitized, schema, dictionary, originalColumns, subjectsByRow)
+                    .occurInRows(vector, column, index.pendingRows, recorder == null ? _ -> {} : recorder::selectRow)) {
                 resetColumn(index);
                 matchingColumns.add(column);
-            } else {
-                addPostings(index, recorder);
+            } else if (recorder != null) {
+                index.searchCount++;
+                if (recorder.finishPostings()) {
+                    index.pendingRows.clear();
+                }
             }
         }
         return matchingColumns.stream().sorted().toList();
     }
 
     private void resetColumn(ColumnIndex index) {
-        index.searches().forEach(postings -> postings.erase(memory));
-        index.searches().clear();
-        index.pendingRows().set(0, rowCount);
-    }
-
-    private void addPostings(ColumnIndex index, PostingsRecorder recorder) {
-        try {
-            index.searches().add(recorder.writePostings(memory));
-            index.pendingRows().clear();
-        } catch (IOException e) {
-            if (WARNING_LIMITER.tryAcquire()) {
-                LOGGER.warn("The index of a column is not stored, so its next search reads it again: {}", e.toString());
-            }
-        }
+        index.postings.forEach(postings -> postings.erase(memory));
+        index.postings.clear();
+        index.searchCount = 0;
+        index.pendingRows.set(0, rowCount);
     }
 
     /** A posting names only one of the rows that have the same code. */

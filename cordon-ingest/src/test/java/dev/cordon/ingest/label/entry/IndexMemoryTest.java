@@ -28,8 +28,10 @@ class IndexMemoryTest {
         assertThatIOException()
                 .isThrownBy(() -> memory.allocate(SEGMENT_BYTES))
                 .withMessageContaining("share of the disk");
+        assertThat(memory.isFull()).isTrue();
 
         memory.release(first);
+        assertThat(memory.isFull()).isFalse();
         assertThat(memory.allocate(SEGMENT_BYTES).address()).isEqualTo(first.address());
         diskBytes.set(60 * SEGMENT_BYTES);
         assertThat(memory.allocate(SEGMENT_BYTES).byteSize()).isEqualTo(SEGMENT_BYTES);

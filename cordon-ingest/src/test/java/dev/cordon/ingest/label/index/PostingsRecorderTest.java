@@ -10,12 +10,14 @@ import dev.cordon.ingest.label.entry.Entries;
 import dev.cordon.ingest.label.entry.IndexMemory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +39,7 @@ class PostingsRecorderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 63, 64, 65, 1_000, 65_535, 65_536, 65_537, BlockLimits.MAX_ROWS})
+    @ValueSource(ints = {1, 63, 64, 65, 1_000, 65_534, 65_535, 65_536, 65_537, BlockLimits.MAX_ROWS})
     void changedKeyGivesEveryRowThatReadIt(int rowCount, @TempDir Path directory) throws IOException {
         IndexMemory memory = new IndexMemory(directory);
         for (int seed = 0; seed < 4; seed++) {
@@ -47,20 +49,22 @@ class PostingsRecorderTest {
             LongStream.of(keys)
                     .filter(_ -> random.nextInt(4) == 0)
                     .forEach(key -> dictionary.addEntry(key | Entries.MARKER));
-            PostingsRecorder recorder = new PostingsRecorder(dictionary, rowCount);
+            List<Postings> written = new ArrayList<>();
+            ReadLog log = new ReadLog(seed % 2 == 0 ? ReadLog.DEFAULT_MAX_READS : 1 + random.nextInt(2_000));
+            PostingsRecorder recorder = new PostingsRecorder(dictionary, rowCount, memory, log, written::add);
             Map<Long, BitSet> rowsByKey = readKeys(random, keys, rowCount, recorder, dictionary);
 
-            Postings postings = recorder.writePostings(memory);
+            assertThat(recorder.finishPostings()).isTrue();
 
             for (long key : keys) {
                 dictionary.addEntry(key | Entries.VALUE);
                 BitSet actual = new BitSet();
-                postings.findOutdated(
-                        dictionary,
-                        random.nextInt(20) == 0 ? null : new ChangedKeys(List.of(new long[] {key})),
-                        index -> postings.takeRows(index, rowCount, actual));
+                ChangedKeys changed = random.nextInt(20) == 0 ? null : new ChangedKeys(List.of(new long[] {key}));
+                for (Postings postings : written) {
+                    postings.findOutdated(dictionary, changed, index -> postings.takeRows(index, rowCount, actual));
+                }
                 BitSet expected = rowsByKey.getOrDefault(key, new BitSet());
-                if (rowCount < 1 << Character.SIZE && expected.cardinality() < Postings.MAX_LISTED_ROWS / 4) {
+                if (rowCount < Postings.ALL_ROWS && expected.cardinality() < Postings.MAX_LISTED_ROWS / 4) {
                     assertThat(actual).as("seed %d, key %x", seed, key).isEqualTo(expected);
                 }
                 expected.andNot(actual);
@@ -68,8 +72,45 @@ class PostingsRecorderTest {
                         .as("missing row, seed %d, key %x", seed, key)
                         .isNegative();
             }
-            postings.erase(memory);
+            written.forEach(postings -> postings.erase(memory));
         }
+    }
+
+    @Test
+    void logOfDistinctKeysIsWrittenWheneverItIsFull(@TempDir Path directory) {
+        List<Postings> written = new ArrayList<>();
+        PostingsRecorder recorder =
+                new PostingsRecorder(new EntrySet(), 1, new IndexMemory(directory), new ReadLog(1_000), written::add);
+        recorder.selectRow(0);
+
+        new Random(1).longs(100_000).forEach(hash -> recorder.getFlags(Entries.createKey(hash, false)));
+
+        assertThat(written).hasSize(100);
+    }
+
+    @Test
+    void keyWhoseFlagsChangeDuringTheSearchGivesTheRowsThatReadTheEarlierFlags(@TempDir Path directory) {
+        long key = Entries.createKey(Entries.mix(1), false);
+        EntrySet dictionary = new EntrySet();
+        List<Postings> written = new ArrayList<>();
+        PostingsRecorder recorder =
+                new PostingsRecorder(dictionary, 200, new IndexMemory(directory), new ReadLog(1_000), written::add);
+        for (int row = 0; row < 200; row++) {
+            recorder.selectRow(row);
+            recorder.getFlags(Entries.createKey(Entries.mix(2 + row), false));
+            if (row == 7 || row == 9) {
+                recorder.getFlags(key);
+                dictionary.addEntry(key | Entries.MARKER);
+            }
+        }
+        assertThat(recorder.finishPostings()).isTrue();
+
+        BitSet rows = new BitSet();
+        Postings postings = written.getFirst();
+        postings.findOutdated(
+                dictionary, new ChangedKeys(List.of(new long[] {key})), index -> postings.takeRows(index, 200, rows));
+
+        assertThat(rows.stream()).containsExactly(7);
     }
 
     /** Rows come in any order, and the first keys are read most often. */
