@@ -86,7 +86,7 @@ final class DictionaryUpgrade {
                     files.stream().map(FileEntry::getContentHash).collect(Collectors.toSet());
             removeRebuiltSegments(segmentPaths, currentHashes);
             markFirstReleaseSegments();
-            workers.mergeDictionary();
+            new DictionaryMerger(transport, storage, progress).mergeIfDue();
             long goneCount = selectHashes(segmentPaths, _ -> true).stream()
                     .filter(hash -> !currentHashes.contains(hash))
                     .count();

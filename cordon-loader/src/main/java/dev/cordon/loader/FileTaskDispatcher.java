@@ -33,7 +33,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +80,7 @@ final class FileTaskDispatcher {
 
     /** One call, which is built when it is sent. */
     static final class Task {
-        final Supplier<FileTask> message;
+        final CallableRaisingIOE<FileTask> message;
         final long byteCount;
         final String requiredWorkerId;
         final List<String> preferredWorkerIds;
@@ -95,8 +95,18 @@ final class FileTaskDispatcher {
         @Nullable
         Long firstFailureNanos;
 
+        /** A task without files, which any worker can run. */
+        Task(String name, CallableRaisingIOE<FileTask> message, ResultConsumer consumer) {
+            this.message = message;
+            this.consumer = consumer;
+            byteCount = 0;
+            requiredWorkerId = "";
+            firstPath = name;
+            preferredWorkerIds = List.of();
+        }
+
         /** @param files all with the same {@code workerId} */
-        Task(List<Source.Remote> files, Supplier<FileTask> message, ResultConsumer consumer) {
+        Task(List<Source.Remote> files, CallableRaisingIOE<FileTask> message, ResultConsumer consumer) {
             this.message = message;
             this.consumer = consumer;
             byteCount = files.stream().mapToLong(FileTaskDispatcher::getLength).sum();
@@ -251,7 +261,7 @@ final class FileTaskDispatcher {
 
     private FileTaskResult callWorker(String workerId, Task task)
             throws StatusException, InterruptedException, IOException {
-        BlockingClientCall<?, FileTaskEvent> call = createStub(workerId).runFileTask(task.message.get());
+        BlockingClientCall<?, FileTaskEvent> call = createStub(workerId).runFileTask(task.message.apply());
         try {
             FileTaskEvent last = FileTaskEvent.getDefaultInstance();
             long readBytes = 0;

@@ -56,11 +56,17 @@ public final class FileTaskRunner {
     private final StorageClient storage;
     private final ExternalFileSystems external;
     private final Function<String, BlockWriter> ownWriters;
+    private final java.nio.file.Path spoolDirectory;
     private final Cache<List<Block>, EntrySet> candidateKeysBySegments =
             CacheBuilder.newBuilder().maximumSize(2).softValues().build();
 
     /** @param ownWriters label and encode on this worker, and keep the blocks of one key on the same workers */
-    public FileTaskRunner(Transport transport, StorageClient storage, Function<String, BlockWriter> ownWriters) {
+    public FileTaskRunner(
+            Transport transport,
+            StorageClient storage,
+            Function<String, BlockWriter> ownWriters,
+            java.nio.file.Path spoolDirectory) {
+        this.spoolDirectory = spoolDirectory;
         this.transport = transport;
         this.storage = storage;
         this.ownWriters = ownWriters;
@@ -82,6 +88,11 @@ public final class FileTaskRunner {
 
     /** @param meter takes counts of bytes, from any thread, and may throw to end the task */
     public FileTaskResult runTask(FileTask task, LongConsumer meter) throws IOException {
+        if (task.hasMerge()) {
+            return FileTaskResult.newBuilder()
+                    .addAllMergedSegments(RangeMerger.mergeRange(storage.blobs(), task, spoolDirectory, meter))
+                    .build();
+        }
         if (task.hasExport()) {
             try (ExportDirectory directory = new ExportDirectory(external, task.getExport())) {
                 for (FileRequest file : task.getFilesList()) {
@@ -108,7 +119,7 @@ public final class FileTaskRunner {
                 case SCAN -> scanFiles(task, Lists.transform(files, ScannedFile::source), meter);
                 case COMPARE -> compareFiles(task, files, meter);
                 case SANITIZE -> sanitizeFiles(task, files, meter);
-                case EXPORT, STEP_NOT_SET -> throw new IllegalArgumentException("step is not set");
+                case EXPORT, MERGE, STEP_NOT_SET -> throw new IllegalArgumentException("step is not set");
             };
         }
     }

@@ -10,7 +10,6 @@ import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
 import dev.cordon.protocol.ingest.IngestServiceGrpc.IngestServiceBlockingV2Stub;
 import dev.cordon.protocol.ingest.JoinBlocksRequest;
-import dev.cordon.protocol.ingest.MergeDictionaryRequest;
 import dev.cordon.protocol.ingest.RecordBatch;
 import dev.cordon.protocol.ingest.RecordBatchHeader;
 import dev.cordon.protocol.ingest.RecordLabels;
@@ -120,10 +119,6 @@ final class IngestWorkers implements BlockWriter {
     public Block storeBytes(byte[] bytes, List<Block> earlier, String writerTag) throws IOException {
         Optional<Block> kept = EarlierBlocks.findEqualBlob(blobs, earlier, bytes);
         return kept.isPresent() ? kept.get() : blobs.writeBlob(ByteBuffer.wrap(bytes), writerTag);
-    }
-
-    void mergeDictionary() throws IOException {
-        callAnyWorker(stub -> stub.mergeDictionary(MergeDictionaryRequest.getDefaultInstance()));
     }
 
     /** Asks the worker that leads the background search, so that it is not done twice. */

@@ -54,6 +54,7 @@ public final class Ingester implements AutoCloseable {
     private final StorageClient storage;
     private final CatalogClient catalog;
     private final IngestWorkers workers;
+    private final DictionaryMerger merger;
     private final Progress progress;
     private final int parallelism;
 
@@ -105,6 +106,7 @@ public final class Ingester implements AutoCloseable {
         storage = StorageClient.create(transport);
         catalog = storage.catalog();
         workers = new IngestWorkers(transport, storage.blobs());
+        merger = new DictionaryMerger(transport, storage, progress);
         this.progress = progress;
         int workerCount = transport.getConfig().getMembers(Role.TRUSTED_WORKER).size();
         this.parallelism = parallelism != null
@@ -208,6 +210,8 @@ public final class Ingester implements AutoCloseable {
         List<FileEntry> held =
                 listIngestedFiles(path).stream().filter(FileEntry::getHeld).toList();
         beginOperation(held.stream().map(FileEntry::getPath).toList());
+        // A restored catalog has no merged file.
+        merger.mergeIfDue();
         return refreshFiles(held, true, false);
     }
 
@@ -279,7 +283,7 @@ public final class Ingester implements AutoCloseable {
 
     /** Sanitizes {@code published} again, since they were sanitized against the values that their publication removed. */
     private List<FileEntry> applyCorrection(List<FileEntry> published, boolean isRelabel) throws IOException {
-        workers.mergeDictionary();
+        merger.mergeIfDue();
         Map<String, FileEntry> currentByPath =
                 new HashMap<>(catalog.findFiles(Lists.transform(published, FileEntry::getPath), true));
         refreshFiles(currentByPath.values().stream().filter(FileEntry::hasTable).toList(), false, isRelabel)
@@ -345,12 +349,12 @@ public final class Ingester implements AutoCloseable {
         return dependents.getRetiredPathsList();
     }
 
-    /** Completes earlier purges: has a worker subtract their segments from the merged dictionary, if it counts any. */
+    /** Completes earlier purges: has the workers subtract their segments from the merged dictionary, if it counts any. */
     public static void erasePurgedEntries(Transport transport) throws IOException {
         if (!new CatalogClient(transport.getCoordinator())
                 .listFilePaths(DictionaryPaths.REMOVED)
                 .isEmpty()) {
-            new IngestWorkers(transport, StorageClient.create(transport).blobs()).mergeDictionary();
+            new DictionaryMerger(transport, StorageClient.create(transport), Progress.NONE).mergeIfDue();
         }
     }
 
@@ -562,7 +566,7 @@ public final class Ingester implements AutoCloseable {
         List<FileEntry> segments = new ArrayList<>(correction.remainders());
         files.forEach(file -> segments.addAll(scan.segments().listOwnSegments(file)));
         NewSegments.publishSegments(storage, segments);
-        workers.mergeDictionary();
+        merger.mergeIfDue();
         return Publish.newBuilder()
                 .addAllWitnessedSegments(scan.witnesses().stream()
                         .flatMap(witnesses -> witnesses.listSegments(files).stream())

@@ -6,6 +6,14 @@ import java.util.function.LongConsumer;
 
 /** Receives the share of the current phase that is done, and warnings, from any thread. */
 public interface Progress {
+    Progress NONE = new Progress() {
+        @Override
+        public void reportProgress(double fraction, String phase) {}
+
+        @Override
+        public void reportWarning(String message) {}
+    };
+
     void reportProgress(double fraction, String phase);
 
     void reportWarning(String message);

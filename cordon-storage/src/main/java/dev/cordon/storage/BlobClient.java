@@ -150,7 +150,7 @@ public final class BlobClient {
     }
 
     /** Reads the local replica if there is one, and otherwise asks one other worker once. Empty when that fails. */
-    Optional<ByteBuffer> tryReadRange(Block block, long offset, int length) {
+    public Optional<ByteBuffer> tryReadRange(Block block, long offset, int length) {
         boolean isListed = worker != null
                 && block.getReplicasList().contains(transport.getConfig().id());
         if (worker != null && (isListed || hasLocalReplica(block))) {

@@ -12,8 +12,6 @@ import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.ingest.IngestServiceGrpc;
 import dev.cordon.protocol.ingest.JoinBlocksRequest;
-import dev.cordon.protocol.ingest.MergeDictionaryRequest;
-import dev.cordon.protocol.ingest.MergeDictionaryResponse;
 import dev.cordon.protocol.ingest.RecordBatch;
 import dev.cordon.protocol.ingest.RecordBatchHeader;
 import dev.cordon.protocol.ingest.RecordLabels;
@@ -37,7 +35,6 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     private static final int REQUESTS_PER_THREAD = 8;
 
     private final BlockSearch search;
-    private final DictionaryMerger merger;
     private final BlockWithdrawal withdrawal;
     private final LocalBlockWriter writer;
 
@@ -53,7 +50,6 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
     }
 
     private IngestService(WorkerContext context, WorkerDictionary dictionary) {
-        merger = new DictionaryMerger(context.getStorage(), dictionary.getDirectory());
         withdrawal = new BlockWithdrawal(context);
         writer = new LocalBlockWriter(context, dictionary);
         search = new BlockSearch(context, dictionary, writer);
@@ -68,7 +64,8 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
                 .withMethodRoles(IngestServiceGrpc.getSearchBlocksMethod(), Role.TRUSTED_WORKER));
         context.addService(
                 GuardedService.allow(new CodeRecheckService(context.getStorage(), dictionary), Role.COORDINATOR));
-        context.addService(GuardedService.allow(new LoadService(context, service.writer), Role.ADMINISTRATOR));
+        context.addService(GuardedService.allow(
+                new LoadService(context, service.writer, dictionary.getDirectory()), Role.ADMINISTRATOR));
     }
 
     @Override
@@ -96,16 +93,6 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
                     response,
                     () -> writer.joinBlocks(
                             request.getPartsList(), request.getEarlierBlocksList(), request.getWriterTag()));
-        }
-    }
-
-    @Override
-    public void mergeDictionary(MergeDictionaryRequest request, StreamObserver<MergeDictionaryResponse> response) {
-        if (admitRequest(response)) {
-            sendResult(response, () -> {
-                merger.mergeIfDue();
-                return MergeDictionaryResponse.getDefaultInstance();
-            });
         }
     }
 

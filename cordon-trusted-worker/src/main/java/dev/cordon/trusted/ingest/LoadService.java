@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -58,8 +59,9 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
     private final Semaphore tasks;
     private final AtomicLong totalBytes = new AtomicLong();
 
-    LoadService(WorkerContext context, LocalBlockWriter writer) {
-        runner = new FileTaskRunner(context.getTransport(), context.getStorage(), writer::withPlacementKey);
+    LoadService(WorkerContext context, LocalBlockWriter writer, Path spoolDirectory) {
+        runner = new FileTaskRunner(
+                context.getTransport(), context.getStorage(), writer::withPlacementKey, spoolDirectory);
         taskCount = Math.clamp(
                 Runtime.getRuntime().maxMemory() / 2 / HEAP_BYTES_PER_TASK,
                 1,

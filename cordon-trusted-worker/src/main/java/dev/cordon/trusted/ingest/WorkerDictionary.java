@@ -9,9 +9,11 @@ import dev.cordon.ingest.label.dictionary.DictionarySegment;
 import dev.cordon.ingest.label.dictionary.DictionaryState;
 import dev.cordon.ingest.label.dictionary.ForwardingIndex;
 import dev.cordon.protocol.files.Block;
+import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.StorageClient;
 import dev.cordon.trusted.WorkerContext;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -173,14 +176,22 @@ public final class WorkerDictionary {
         Collections.shuffle(missingPaths);
         // The merged file comes first, since it sizes the index.
         missingPaths.sort(Comparator.comparing(path -> !DictionaryPaths.isIn(DictionaryPaths.MERGED, path)));
+        Map<String, FileEntry> filesByPath = storage.catalog().findFiles(missingPaths, true);
         for (String path : missingPaths) {
-            List<Block> blocks = spreadReads(storage.catalog().getFile(path).getBlocksList());
+            FileEntry file = filesByPath.get(path);
+            if (file == null) {
+                throw new FileNotFoundException(path);
+            }
+            List<Block> blocks = spreadReads(file.getBlocksList());
+            int rangeCount = blocks.isEmpty()
+                    ? 0
+                    : (int) Math.ceilDiv(file.getLength(), blocks.getFirst().getLength());
             partlyIndexedPaths.add(path);
             for (Block block : blocks) {
                 long[] entries = DictionarySegment.decode(storage.blobs().readBlob(block))
                         .entries();
                 recordChanges(entries);
-                index = index.addEntries(entries, blocks.size());
+                index = index.addEntries(entries, rangeCount);
             }
             indexedPaths.add(path);
         }
@@ -218,8 +229,11 @@ public final class WorkerDictionary {
             reordered.add(
                     block.toBuilder().clearReplicas().addAllReplicas(replicas).build());
         }
-        // The first block sizes the index. Sized by the short last one, the index would take quadratic time to fill.
-        Collections.shuffle(reordered.subList(0, Math.max(0, reordered.size() - 1)));
+        Collections.shuffle(reordered);
+        // The first block sizes the index. Sized by a short one, the index would take quadratic time to fill.
+        reordered.stream()
+                .max(Comparator.comparingLong(Block::getLength))
+                .ifPresent(longest -> Collections.swap(reordered, 0, reordered.indexOf(longest)));
         return reordered;
     }
 

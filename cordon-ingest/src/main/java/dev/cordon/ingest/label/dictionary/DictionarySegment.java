@@ -21,11 +21,14 @@ import java.util.zip.CRC32C;
 public record DictionarySegment(long[] entries, int[] referenceCounts) {
     public static final int MAX_ENTRIES = 1 << 20;
 
+    /** The offset of the first entry. */
+    public static final int HEADER_BYTES = 12;
+
     /** "CRDD". */
     private static final int MAGIC = 0x43524444;
 
     private static final int VERSION = 3;
-    private static final int OVERHEAD_BYTES = 16;
+    private static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
 
     public DictionarySegment(long[] entries) {
         this(entries, new int[0]);
@@ -67,18 +70,31 @@ public record DictionarySegment(long[] entries, int[] referenceCounts) {
 
     public static DictionarySegment decode(ByteBuffer bytes) throws IOException {
         ByteBuffer segment = bytes.slice();
-        if (segment.capacity() < OVERHEAD_BYTES
-                || segment.getInt() != MAGIC
-                || segment.getInt() != VERSION
-                || segment.getInt(segment.capacity() - Integer.BYTES) != computeChecksum(segment)) {
-            throw new IOException("A dictionary segment is corrupt or has an unsupported version");
-        }
-        long[] entries = new long[segment.getInt()];
+        verifyFormat(segment.capacity() >= OVERHEAD_BYTES
+                && segment.getInt(segment.capacity() - Integer.BYTES) == computeChecksum(segment));
+        long[] entries = new long[readHeader(segment)];
         segment.asLongBuffer().get(entries);
         segment.position(segment.position() + entries.length * Long.BYTES);
         int[] referenceCounts = new int[segment.remaining() / Integer.BYTES - 1];
         segment.asIntBuffer().get(referenceCounts);
         return new DictionarySegment(entries, referenceCounts);
+    }
+
+    /** Returns the number of entries. */
+    static int readHeader(ByteBuffer segment) throws IOException {
+        verifyFormat(segment.getInt() == MAGIC && segment.getInt() == VERSION);
+        return segment.getInt();
+    }
+
+    /** For a segment without reference counts. */
+    static int computeEntryCount(long segmentBytes) {
+        return Math.toIntExact(Math.max(0, segmentBytes - OVERHEAD_BYTES) / Long.BYTES);
+    }
+
+    private static void verifyFormat(boolean isValid) throws IOException {
+        if (!isValid) {
+            throw new IOException("A dictionary segment is corrupt or has an unsupported version");
+        }
     }
 
     private static int computeChecksum(ByteBuffer segment) {

@@ -1,108 +1,138 @@
 package dev.cordon.ingest.label.entry;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 
-/** The entries of many segments in a temporary file, read back in ascending order with their duplicates. */
+/**
+ * The entries of many segments, read back in ascending order with their duplicates. They are written to a temporary file as
+ * long sorted runs, and each byte of it is read once.
+ */
 public final class SegmentSpool implements Closeable {
-    /** A range of this many entries is sorted at a time. */
-    private static final int RANGE_ENTRIES = 1 << 20;
+    private static final int DEFAULT_RUN_ENTRIES = 1 << 21;
+    private static final int BUFFER_BYTES = 64 << 10;
 
     private final FileChannel channel;
-    private final Arena arena = Arena.ofConfined();
-    private final List<Run> runs = new ArrayList<>();
-    private MemorySegment file = MemorySegment.NULL;
-    private long totalCount;
-    private long unreadCount;
-    private long rangeEnd = Long.MIN_VALUE;
-    private long[] range = new long[1 << 10];
-    private int rangeSize;
-    private int rangeIndex;
+    private final int runEntries;
+    private final LongConsumer meter;
+    private final PriorityQueue<Run> runs = new PriorityQueue<>(Comparator.comparingLong(run -> run.entry));
+    private long[] unsorted = {};
+    private int unsortedCount;
 
-    /** The unread entries of one segment, as indexes in the file. */
+    /** The unread part of one run. */
     private static final class Run {
-        long next;
+        final ByteBuffer buffer = createBuffer().limit(0);
+        long position;
         long end;
+        long entry;
     }
 
-    public SegmentSpool(Path directory) throws IOException {
+    /** @param meter takes the byte count of each read of the file */
+    public SegmentSpool(Path directory, LongConsumer meter) throws IOException {
+        this(directory, meter, DEFAULT_RUN_ENTRIES);
+    }
+
+    /** @param runEntries this many entries are sorted in memory */
+    public SegmentSpool(Path directory, LongConsumer meter, int runEntries) throws IOException {
         channel = FilteredEntryTable.openTemporaryFile(directory);
+        this.meter = meter;
+        this.runEntries = runEntries;
+    }
+
+    private static ByteBuffer createBuffer() {
+        return ByteBuffer.allocate(BUFFER_BYTES).order(ByteOrder.nativeOrder());
     }
 
     /** Every call precedes the first read. */
-    public void addSegment(long[] sortedEntries) throws IOException {
+    public void addSegment(long[] entries) throws IOException {
+        for (long entry : entries) {
+            if (unsortedCount == unsorted.length) {
+                unsorted = Arrays.copyOf(unsorted, Math.clamp(2L * unsortedCount, 1, runEntries));
+            }
+            unsorted[unsortedCount++] = entry;
+            if (unsortedCount == runEntries) {
+                writeRun();
+            }
+        }
+    }
+
+    private void writeRun() throws IOException {
+        Arrays.sort(unsorted, 0, unsortedCount);
         Run run = new Run();
-        run.next = totalCount;
-        run.end = totalCount + sortedEntries.length;
-        ByteBuffer bytes =
-                ByteBuffer.allocate(sortedEntries.length * Long.BYTES).order(ByteOrder.nativeOrder());
-        bytes.asLongBuffer().put(sortedEntries);
-        Channels.newOutputStream(channel).write(bytes.array());
+        run.position = channel.position();
+        ByteBuffer buffer = createBuffer();
+        for (int index = 0, count; index < unsortedCount; index += count) {
+            count = Math.min(unsortedCount - index, BUFFER_BYTES / Long.BYTES);
+            buffer.clear().limit(count * Long.BYTES).asLongBuffer().put(unsorted, index, count);
+            while (buffer.hasRemaining()) {
+                channel.write(buffer);
+            }
+        }
+        run.end = channel.position();
+        unsortedCount = 0;
+        readEntry(run);
         runs.add(run);
-        totalCount = run.end;
-        unreadCount = totalCount;
     }
 
     public boolean hasEntry() throws IOException {
-        while (rangeIndex == rangeSize && unreadCount > 0) {
-            readNextRange();
+        if (unsortedCount > 0) {
+            writeRun();
         }
-        return rangeIndex < rangeSize;
+        return !runs.isEmpty();
     }
 
     /** Valid after {@link #hasEntry} has returned true. */
     public long peekEntry() {
-        return range[rangeIndex];
+        return runs.element().entry;
     }
 
     /** Consumes the next entries while they equal {@code entry}, and returns their number. */
     public int takeEntries(long entry) throws IOException {
         int count = 0;
-        for (; hasEntry() && peekEntry() == entry; rangeIndex++) {
-            count++;
+        while (hasEntry() && peekEntry() == entry) {
+            Run run = runs.remove();
+            boolean hasNext;
+            do {
+                count++;
+                hasNext = readEntry(run);
+            } while (hasNext && run.entry == entry);
+            if (hasNext) {
+                runs.add(run);
+            }
         }
         return count;
     }
 
-    /** Entries are hashes, so ranges of equal width hold about equally many. */
-    private void readNextRange() throws IOException {
-        if (file.byteSize() == 0) {
-            file = channel.map(FileChannel.MapMode.READ_ONLY, 0, totalCount * Long.BYTES, arena);
-        }
-        long width = Long.MAX_VALUE / (1 + totalCount / (2 * RANGE_ENTRIES));
-        rangeEnd = rangeEnd > Long.MAX_VALUE - width ? Long.MAX_VALUE : rangeEnd + width;
-        rangeSize = 0;
-        rangeIndex = 0;
-        for (Run run : runs) {
-            for (long entry;
-                    run.next < run.end && (entry = file.getAtIndex(JAVA_LONG, run.next)) <= rangeEnd;
-                    run.next++) {
-                if (rangeSize == range.length) {
-                    range = Arrays.copyOf(range, 2 * rangeSize);
-                }
-                range[rangeSize++] = entry;
+    /** Returns false at the end of the run. */
+    private boolean readEntry(Run run) throws IOException {
+        ByteBuffer buffer = run.buffer;
+        if (!buffer.hasRemaining()) {
+            if (run.position == run.end) {
+                return false;
             }
+            buffer.clear().limit((int) Math.min(BUFFER_BYTES, run.end - run.position));
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, run.position + buffer.position()) < 0) {
+                    throw new EOFException("The temporary file of a dictionary merge is truncated");
+                }
+            }
+            run.position += buffer.flip().limit();
+            meter.accept(buffer.limit());
         }
-        unreadCount -= rangeSize;
-        Arrays.sort(range, 0, rangeSize);
+        run.entry = buffer.getLong();
+        return true;
     }
 
     @Override
     public void close() throws IOException {
-        try (channel) {
-            arena.close();
-        }
+        channel.close();
     }
 }
