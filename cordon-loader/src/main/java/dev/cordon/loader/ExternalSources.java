@@ -1,5 +1,6 @@
 package dev.cordon.loader;
 
+import java.io.InputStream;
 import com.google.common.io.MoreFiles;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
@@ -92,14 +93,24 @@ final class ExternalSources implements Closeable {
         return new Path(directory, new Path(null, null, "./" + relativePath));
     }
 
-    Source createSource(Policy policy, SourceLocation location, String clusterPath) throws IOException {
+    InputStream openFile(SourceLocation location) throws IOException {
         Path path = new Path(URI.create(location.getUri()));
+        return getFileSystemOfFile(path).open(path);
+    }
+
+    private FileSystem getFileSystemOfFile(Path path) throws IOException {
         FileSystem fileSystem = getFileSystem(path);
         if (fileSystem.getFileStatus(path).isFile()
                 && fileSystem.getUri().getScheme().equals("file")
                 && !Files.isRegularFile(java.nio.file.Path.of(path.toUri()))) {
             throw new InvalidInputException(path + ": not a regular file");
         }
+        return fileSystem;
+    }
+
+    Source createSource(Policy policy, SourceLocation location, String clusterPath) throws IOException {
+        Path path = new Path(URI.create(location.getUri()));
+        FileSystem fileSystem = getFileSystemOfFile(path);
         return SourceList.createSource(
                 policy,
                 path.toString(),

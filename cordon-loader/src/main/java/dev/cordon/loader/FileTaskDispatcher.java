@@ -1,5 +1,8 @@
 package dev.cordon.loader;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.HashSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cordon.ingest.InvalidInputException;
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs file tasks on the trusted workers, each of which takes as many at once as it has capacity for. A failed task is
  * repeated, on another worker where that sees its files. A stalled one also runs on another, and its first result counts.
+ * A worker without a task of its own takes a movable one that waits for a busy worker, and copies its files from there.
  */
 final class FileTaskDispatcher {
     /** Bounds the memory of a task whose files are all read at once. */
@@ -64,6 +68,13 @@ final class FileTaskDispatcher {
     private final Duration retryTimeout;
     private final LongSupplier clock;
     private final List<Task> pending;
+
+    /** The slots of each worker that have no task. */
+    private final Map<String, Integer> freeSlotCounts = new HashMap<>();
+
+    /** Each has failed at a task of another worker, and takes no further one. */
+    private final Set<String> failedHelperIds = new HashSet<>();
+
     private int unfinishedCount;
     private @Nullable IOException failure;
     private String lastProblem = "";
@@ -87,6 +98,10 @@ final class FileTaskDispatcher {
         final ResultConsumer consumer;
         final String firstPath;
         final Set<String> runningWorkerIds = new TreeSet<>();
+
+        /** Whether the work outweighs a copy of the files from {@link #requiredWorkerId}. */
+        boolean isMovable;
+
         volatile boolean hasResult;
         long lastEventNanos;
         long meteredBytes;
@@ -117,6 +132,10 @@ final class FileTaskDispatcher {
             preferredWorkerIds = stored.getBlocksCount() == 0
                     ? List.of()
                     : stored.getBlocks(0).getReplicasList();
+        }
+
+        boolean needsCopy(String workerId) {
+            return !requiredWorkerId.isEmpty() && !requiredWorkerId.equals(workerId);
         }
     }
 
@@ -218,6 +237,7 @@ final class FileTaskDispatcher {
                 int taskCount = createStub(workerId)
                         .getLoadCapacity(GetLoadCapacityRequest.getDefaultInstance())
                         .getTaskCount();
+                addFreeSlots(workerId, taskCount);
                 for (int index = 0; index < taskCount; index++) {
                     threads.execute(() -> runSlot(workerId));
                 }
@@ -231,6 +251,10 @@ final class FileTaskDispatcher {
                 return;
             }
         }
+    }
+
+    private synchronized void addFreeSlots(String workerId, int count) {
+        freeSlotCounts.merge(workerId, count, Integer::sum);
     }
 
     private void runSlot(String workerId) {
@@ -249,6 +273,7 @@ final class FileTaskDispatcher {
                         return;
                     }
                 }
+                addFreeSlots(workerId, 1);
             }
         } catch (IOException e) {
             fail(e);
@@ -261,7 +286,8 @@ final class FileTaskDispatcher {
 
     private FileTaskResult callWorker(String workerId, Task task)
             throws StatusException, InterruptedException, IOException {
-        BlockingClientCall<?, FileTaskEvent> call = createStub(workerId).runFileTask(task.message.apply());
+        FileTask message = task.message.apply();
+        BlockingClientCall<?, FileTaskEvent> call = createStub(workerId).runFileTask(task.needsCopy(workerId) ? message.toBuilder().setSourceWorkerId(task.requiredWorkerId).build() : message);
         try {
             FileTaskEvent last = FileTaskEvent.getDefaultInstance();
             long readBytes = 0;
@@ -323,7 +349,7 @@ final class FileTaskDispatcher {
         return LoadServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId));
     }
 
-    /** The largest task whose files the worker holds, or else the largest that it can read. */
+    /** The largest task whose files the worker holds, or else the largest that it can read, or else one that it can copy. */
     private synchronized Task takeTask(String workerId) throws InterruptedException {
         while (true) {
             Optional<Task> task = pending.stream()
@@ -333,7 +359,8 @@ final class FileTaskDispatcher {
                     .findFirst()
                     .or(() -> pending.stream()
                             .filter(candidate -> canRun(candidate, workerId))
-                            .findFirst());
+                            .findFirst())
+                    .or(() -> findMovableTask(workerId));
             if (task.isPresent()) {
                 pending.remove(task.get());
                 if (task.get().runningWorkerIds.isEmpty()) {
@@ -341,15 +368,33 @@ final class FileTaskDispatcher {
                 }
                 task.get().runningWorkerIds.add(workerId);
                 runningCount++;
+                addFreeSlots(workerId, -1);
+                if (task.get().isMovable) {
+                    notifyAll();
+                }
                 return task.get();
             }
             wait();
         }
     }
 
+    /** The largest that waits for the busy worker with the most waiting bytes. */
+    private Optional<Task> findMovableTask(String workerId) {
+        if (failedHelperIds.contains(workerId)) {
+            return Optional.empty();
+        }
+        Map<String, Long> waitingBytes = new HashMap<>();
+        List<Task> movable = pending.stream()
+                .filter(task -> task.isMovable
+                        && freeSlotCounts.getOrDefault(task.requiredWorkerId, -1) == 0
+                        && !task.runningWorkerIds.contains(workerId))
+                .toList();
+        movable.forEach(task -> waitingBytes.merge(task.requiredWorkerId, task.byteCount, Long::sum));
+        return movable.stream().max(Comparator.comparing(task -> waitingBytes.getOrDefault(task.requiredWorkerId, 0L)));
+    }
+
     private static boolean canRun(Task task, String workerId) {
-        return (task.requiredWorkerId.isEmpty() || task.requiredWorkerId.equals(workerId))
-                && !task.runningWorkerIds.contains(workerId);
+        return !task.needsCopy(workerId) && !task.runningWorkerIds.contains(workerId);
     }
 
     private synchronized void recordSuccess(boolean isFirstResult) {
@@ -367,6 +412,15 @@ final class FileTaskDispatcher {
             task.runningWorkerIds.remove(workerId);
             if (task.hasResult) {
                 return true;
+            }
+            // The failure may be that of the copy, so only the worker that has the files can fail the task.
+            if (task.needsCopy(workerId)) {
+                failedHelperIds.add(workerId);
+                progressNanos = readActiveNanos();
+                if (task.runningWorkerIds.isEmpty()) {
+                    offerTask(task);
+                }
+                return failure == null;
             }
         }
         lastProblem = workerId + ": " + IngestWorkers.describeFailure(cause);

@@ -1,5 +1,7 @@
 package dev.cordon.loader;
 
+import java.io.InputStream;
+import java.io.FilterInputStream;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -80,6 +82,24 @@ public final class FileTaskRunner {
         }
     }
 
+    /** Closing the stream also closes its file system. */
+    public InputStream openFile(SourceLocation location) throws IOException {
+        ExternalSources sources = new ExternalSources(external);
+        try {
+            return new FilterInputStream(sources.openFile(location)) {
+                @Override
+                public void close() throws IOException {
+                    try (sources) {
+                        super.close();
+                    }
+                }
+            };
+        } catch (IOException | RuntimeException e) {
+            sources.close();
+            throw e;
+        }
+    }
+
     public void commitExport(ExportStep step) throws IOException {
         try (ExportDirectory directory = new ExportDirectory(external, step)) {
             directory.commit();
@@ -102,7 +122,8 @@ public final class FileTaskRunner {
             }
             return FileTaskResult.getDefaultInstance();
         }
-        try (ExternalSources sources = new ExternalSources(external)) {
+        try (ExternalSources sources = new ExternalSources(external);
+                ShardCopies copies = new ShardCopies(transport, spoolDirectory, meter)) {
             Policy policy = PolicyParser.parse(task.getPolicy());
             List<ScannedFile> files = new ArrayList<>();
             for (FileRequest file : task.getFilesList()) {
@@ -111,7 +132,9 @@ public final class FileTaskRunner {
                         location.hasStored()
                                 ? Source.openStoredFile(
                                         storage, location.getStored(), policy, Charset.forName(file.getEncoding()))
-                                : sources.createSource(policy, location, file.getPath()),
+                                : task.getSourceWorkerId().isEmpty()
+ ? sources.createSource(policy, location, file.getPath())
+ : copies.copySource(task.getSourceWorkerId(), policy, location, file.getPath()),
                         file.getContentHash(),
                         file.hasChecksum() ? HashCode.fromInt(file.getChecksum()) : null));
             }

@@ -32,6 +32,9 @@ final class WorkerPasses implements FilePasses {
     /** A smaller file has too few blocks to gain from other workers. */
     private static final long MIN_SPREAD_BYTES = 64 << 20;
 
+    /** Labeling waits for the whole copy, so a larger file stays on the worker whose shard has it. */
+    private static final long MAX_COPIED_BYTES = 4L << 30;
+
     private final Transport transport;
     private final BlobClient blobs;
     private final String writerTag;
@@ -116,7 +119,7 @@ final class WorkerPasses implements FilePasses {
     public void sanitizeFiles(List<ScannedFile> files, Round round, EntryConsumer entries) throws IOException {
         long shareBytes =
                 sumLengths(files) / FileTaskDispatcher.listWorkerIds(transport).size();
-        runTasks(
+        List<Task> tasks = createTasks(
                 files,
                 batch -> FileTask.newBuilder()
                         .addAllFiles(Lists.transform(
@@ -137,8 +140,9 @@ final class WorkerPasses implements FilePasses {
                     for (FileEntry entry : TableReferences.decodeFiles(result.getEntriesList())) {
                         entries.acceptEntry(entry);
                     }
-                },
-                round.meter());
+                });
+        tasks.forEach(task -> task.isMovable = task.byteCount <= MAX_COPIED_BYTES);
+        FileTaskDispatcher.runTasks(transport, tasks, round.meter());
     }
 
     private void runTasks(
@@ -147,8 +151,12 @@ final class WorkerPasses implements FilePasses {
             BatchConsumer consumer,
             LongConsumer meter)
             throws IOException {
-        List<Task> tasks =
-                FileTaskDispatcher.batchFiles(
+        FileTaskDispatcher.runTasks(transport, createTasks(files, createStep, consumer), meter);
+    }
+
+    private List<Task> createTasks(
+            List<ScannedFile> files, Function<List<ScannedFile>, FileTask.Builder> createStep, BatchConsumer consumer) {
+        return FileTaskDispatcher.batchFiles(
                                 transport,
                                 files,
                                 WorkerPasses::getRemote,
@@ -159,7 +167,6 @@ final class WorkerPasses implements FilePasses {
                                 () -> createTask(createStep.apply(batch), batch),
                                 result -> consumer.acceptResult(batch, result)))
                         .toList();
-        FileTaskDispatcher.runTasks(transport, tasks, meter);
     }
 
     private static FileRequest.Builder createRequest(ScannedFile file) {

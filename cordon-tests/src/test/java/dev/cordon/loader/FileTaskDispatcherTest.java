@@ -1,5 +1,10 @@
 package dev.cordon.loader;
 
+import java.util.concurrent.CountDownLatch;
+import java.util.Collections;
+import java.util.stream.Stream;
+import java.util.function.BiConsumer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,9 +38,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs one task on two workers whose answers the test scripts. */
+/** Runs tasks on two workers whose answers the test scripts. */
 @Timeout(90)
 class FileTaskDispatcherTest {
+    private static final int SLOT_COUNT = 4;
+
     @TempDir
     Path root;
 
@@ -81,7 +88,50 @@ class FileTaskDispatcherTest {
                 .matches(failure -> Failures.getExitStatus(failure) == Failures.EXIT_FAILURE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleWorkerTakesTheTasksThatWaitForABusyOneUntilItFails(boolean helperFails) throws IOException {
+        int waitingCount = 6;
+        CountDownLatch copies = new CountDownLatch(helperFails ? 1 : waitingCount);
+        Transport client = startWorkers((task, response) -> {
+            if (task.getSourceWorkerId().isEmpty()) {
+                Uninterruptibles.awaitUninterruptibly(copies, Duration.ofSeconds(10));
+            } else {
+                copies.countDown();
+            }
+            if (helperFails && task.getSourceWorkerId().equals("trusted-1")) {
+                response.onError(Status.INVALID_ARGUMENT.asException());
+            } else {
+                response.onNext(FileTaskEvent.getDefaultInstance());
+                response.onCompleted();
+            }
+        });
+        List<FileTaskDispatcher.Task> tasks = Stream.generate(() -> createTask("trusted-1"))
+                .limit(SLOT_COUNT + waitingCount)
+                .toList();
+        tasks.forEach(task -> task.isMovable = true);
+
+        FileTaskDispatcher.runTasks(client, tasks, _ -> {});
+
+        assertThat(resultCount).hasValue(tasks.size());
+        assertThat(copies.getCount()).isZero();
+        assertThat(Collections.frequency(calledWorkerIds, "trusted-1")).isEqualTo(helperFails ? tasks.size() : SLOT_COUNT);
+    }
+
+    private FileTaskDispatcher.Task createTask(String requiredWorkerId) {
+        Source.Remote file = new Source.Remote(
+                SourceLocation.newBuilder().setRelativePath("visits.csv").build(), requiredWorkerId);
+        return new FileTaskDispatcher.Task(
+                List.of(file), FileTask::getDefaultInstance, _ -> resultCount.incrementAndGet());
+    }
+
     private void runTask(Duration retryTimeout, Consumer<StreamObserver<FileTaskEvent>> responder) throws IOException {
+        FileTaskDispatcher.runTasks(
+                startWorkers((_, response) -> responder.accept(response)), List.of(createTask("")), _ -> {}, retryTimeout, () -> System.nanoTime() + pausedNanos.get());
+    }
+
+    /** Returns the client's transport. */
+    private Transport startWorkers(BiConsumer<FileTask, StreamObserver<FileTaskEvent>> responder) throws IOException {
         ClusterDirectory directory = ClusterDirectory.provisionLoopback(root, 1, 0, 2, 0);
         Transport client = directory.openAdministratorTransport();
         transports.add(client);
@@ -94,27 +144,22 @@ class FileTaskDispatcherTest {
             var unused = LoadServiceGrpc.newBlockingStub(client.getChannel(workerId))
                     .getLoadCapacity(GetLoadCapacityRequest.getDefaultInstance());
         }
-        Source.Remote file = new Source.Remote(
-                SourceLocation.newBuilder().setRelativePath("visits.csv").build(), "");
-        FileTaskDispatcher.Task task = new FileTaskDispatcher.Task(
-                List.of(file), FileTask::getDefaultInstance, _ -> resultCount.incrementAndGet());
-        FileTaskDispatcher.runTasks(
-                client, List.of(task), _ -> {}, retryTimeout, () -> System.nanoTime() + pausedNanos.get());
+        return client;
     }
 
     private LoadServiceGrpc.LoadServiceImplBase createService(
-            String workerId, Consumer<StreamObserver<FileTaskEvent>> responder) {
+            String workerId, BiConsumer<FileTask, StreamObserver<FileTaskEvent>> responder) {
         return new LoadServiceGrpc.LoadServiceImplBase() {
             @Override
             public void getLoadCapacity(GetLoadCapacityRequest request, StreamObserver<LoadCapacity> response) {
-                response.onNext(LoadCapacity.newBuilder().setTaskCount(4).build());
+                response.onNext(LoadCapacity.newBuilder().setTaskCount(SLOT_COUNT).build());
                 response.onCompleted();
             }
 
             @Override
             public void runFileTask(FileTask request, StreamObserver<FileTaskEvent> response) {
                 calledWorkerIds.add(workerId);
-                responder.accept(response);
+                responder.accept(request, response);
             }
         };
     }

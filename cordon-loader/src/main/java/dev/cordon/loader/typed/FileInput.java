@@ -33,9 +33,18 @@ public final class FileInput extends FSInputStream {
 
     public static FileInput open(Path path) throws IOException {
         FileChannel channel = FileChannel.open(path);
+        return create(channel, channel);
+    }
+
+    /** Never closes {@code channel}, which several inputs can share. */
+    public static FileInput share(FileChannel channel) throws IOException {
+        return create(channel, () -> {});
+    }
+
+    private static FileInput create(FileChannel channel, Closeable file) throws IOException {
         return new FileInput(
                 (position, target, offset, length) -> channel.read(ByteBuffer.wrap(target, offset, length), position),
-                channel,
+                file,
                 channel.size());
     }
 

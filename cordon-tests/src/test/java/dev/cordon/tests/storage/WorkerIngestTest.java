@@ -1,5 +1,15 @@
 package dev.cordon.tests.storage;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import com.google.common.hash.Hashing;
+import com.google.common.collect.Iterators;
+import dev.cordon.protocol.TableReferences;
+import dev.cordon.storage.BlobNames;
+import dev.cordon.protocol.load.FileTask;
+import dev.cordon.protocol.load.FileTaskEvent;
+import dev.cordon.protocol.load.SanitizeStep;
+import dev.cordon.protocol.load.SourceLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -145,6 +155,41 @@ class WorkerIngestTest {
         assertThatThrownBy(
                         () -> external.addShardedFiles("viewfs://shard/own", new SourceList(parsePolicy(), "/sharded")))
                 .hasMessageContaining("would both become");
+    }
+
+    @Test
+    void workerSanitizesACopyOfAnotherWorkersFileOnlyIfThatMayReadItAndItIsUnchanged() throws IOException {
+        String rows = IntStream.range(0, 60_000)
+                .mapToObj(row -> "Lu Copied,X,row " + row + ",\n")
+                .collect(Collectors.joining("", HEADER, ""));
+        Path file = writeFile(directory.resolve("shards/" + workerIds.getFirst() + "/_copied/a.csv"), rows);
+        int checksum = Hashing.crc32c().hashString(rows, UTF_8).asInt();
+        String uri = "viewfs://shard/own/_copied/a.csv";
+
+        assertThat(cluster.readFile(sanitizeCopy(uri, rows.length(), checksum))).isEqualTo(Files.readAllBytes(file));
+        assertThatThrownBy(() -> sanitizeCopy(uri, rows.length(), checksum + 1))
+                .hasMessageContaining("changed during the ingest");
+        assertThatThrownBy(() -> sanitizeCopy(getUri(file), rows.length(), checksum))
+                .hasMessageContaining("read-roots.txt");
+        assertThatThrownBy(() -> LoadServiceGrpc.newBlockingStub(cluster.transport.getChannel(workerIds.getFirst()))
+                        .readExternalFile(SourceLocation.newBuilder().setUri(uri).build())
+                        .next())
+                .hasMessageContaining("PERMISSION_DENIED");
+    }
+
+    private static FileEntry sanitizeCopy(String uri, long length, int checksum) {
+        FileTask.Builder task = FileTask.newBuilder()
+                .setPolicy(POLICY)
+                .setWriterTag(BlobNames.createWriterTag())
+                .setSourceWorkerId(workerIds.getFirst())
+                .setSanitize(SanitizeStep.getDefaultInstance());
+        task.addFilesBuilder()
+                .setPath("/copied/a.csv")
+                .setChecksum(checksum)
+                .setLocation(SourceLocation.newBuilder().setUri(uri).setLength(length));
+        FileTaskEvent last = Iterators.getLast(
+                LoadServiceGrpc.newBlockingStub(cluster.transport.getChannel(workerIds.getLast())).runFileTask(task.build()));
+        return TableReferences.decodeFiles(last.getResult().getEntriesList()).getFirst();
     }
 
     @Test

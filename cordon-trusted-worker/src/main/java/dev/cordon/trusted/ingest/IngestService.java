@@ -1,5 +1,6 @@
 package dev.cordon.trusted.ingest;
 
+import dev.cordon.protocol.load.LoadServiceGrpc;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -65,7 +66,7 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
         context.addService(
                 GuardedService.allow(new CodeRecheckService(context.getStorage(), dictionary), Role.COORDINATOR));
         context.addService(GuardedService.allow(
-                new LoadService(context, service.writer, dictionary.getDirectory()), Role.ADMINISTRATOR));
+                new LoadService(context, service.writer, dictionary.getDirectory()), Role.ADMINISTRATOR).withMethodRoles(LoadServiceGrpc.getReadExternalFileMethod(), Role.TRUSTED_WORKER));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.cordon.trusted.ingest;
 
+import dev.cordon.protocol.load.SourceLocation;
+import dev.cordon.protocol.load.ExternalChunk;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.ingest.InvalidInputException;
@@ -92,6 +94,16 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
     }
 
     @Override
+    public void readExternalFile(SourceLocation location, StreamObserver<ExternalChunk> response) {
+        LOGGER.info("Worker {} copies {}", Identity.getCaller().id(), location.getUri());
+        try {
+            FileSender.sendFile(runner.openFile(location), (ServerCallStreamObserver<ExternalChunk>) response);
+        } catch (IOException | RuntimeException | LinkageError | FSError e) {
+            sendFailure(response, e);
+        }
+    }
+
+    @Override
     public void runFileTask(FileTask task, StreamObserver<FileTaskEvent> response) {
         Meter meter = new Meter(response);
         sendResult(response, () -> {
@@ -128,6 +140,11 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
             response.onNext(step.apply());
             response.onCompleted();
         } catch (IOException | RuntimeException | LinkageError | FSError e) {
+            sendFailure(response, e);
+        }
+    }
+
+    private static void sendFailure(StreamObserver<?> response, Throwable e) {
             // Hadoop's local file system throws FSError for a failed read or write, which a retry would repeat.
             Status status = switch (e) {
                 case InvalidInputException _, IllegalArgumentException _, UnsupportedFileSystemException _ ->
@@ -148,7 +165,6 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
                                     ? e.toString()
                                     : Objects.requireNonNullElse(e.getMessage(), e.toString()))
                     .asException());
-        }
     }
 
     /** Reports progress, and ends the task's threads once the client has gone. */

@@ -71,7 +71,8 @@ public final class FilteredEntryTable {
         }
     }
 
-    static FileChannel openTemporaryFile(Path directory) throws IOException {
+    /** The file is unlinked at once. */
+    public static FileChannel openTemporaryFile(Path directory) throws IOException {
         return FileChannel.open(
                 Files.createTempFile(Files.createDirectories(directory), "dictionary", ".tmp"),
                 StandardOpenOption.READ,
