@@ -65,7 +65,7 @@ final class DatasetWitnesses implements ValueScan.WitnessSearch {
                     files,
                     candidateKeys,
                     progress.startPass("comparing earlier files", Lists.transform(files, ScannedFile::source)));
-            return Streams.zip(files.stream().map(ScannedFile::contentHash), clearedKeys.stream(), Witness::create)
+            return Streams.zip(files.stream().map(ScannedFile::contentHash), clearedKeys.stream(), Witness::new)
                     .toList();
         } catch (IOException e) {
             progress.reportWarning(

@@ -1,6 +1,5 @@
 package dev.cordon.loader;
 
-import java.io.InputStream;
 import com.google.common.io.MoreFiles;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
@@ -10,6 +9,7 @@ import dev.cordon.protocol.load.ExternalFiles;
 import dev.cordon.protocol.load.SourceLocation;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.util.HashMap;

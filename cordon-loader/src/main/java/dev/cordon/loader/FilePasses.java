@@ -8,12 +8,17 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 
 /** The passes of an ingest over whole files. Consumers are called from any thread, and results are in the files' order. */
 interface FilePasses extends AutoCloseable {
-    /** @param candidates as {@link ValueCollector.Values#candidates} */
-    @SuppressWarnings("ArrayRecordComponent")
-    record FirstPass(ScannedFile file, long[] candidates) {}
+    /** @param candidates gives {@code candidateCount} pairs, as {@link ValueCollector.Values#candidates} */
+    record FirstPass(ScannedFile file, long candidateCount, CallableRaisingIOE<long[]> candidates) {
+        static FirstPass create(ScannedFile file, long[] candidates) {
+            return new FirstPass(file, candidates.length / 2, () -> candidates);
+        }
+    }
 
     /**
      * What the files that are sanitized against one version of the dictionary share.
@@ -41,8 +46,11 @@ interface FilePasses extends AutoCloseable {
      * Validates and hashes the files, and stores their dictionary entries but for the candidates.
      *
      * @param refusesProblems false to take what values can be found in a file that cannot be labeled
+     * @param clearsCandidates whether to drop the candidates that a source itself holds unlabeled
      */
-    List<FirstPass> scanFiles(List<Source> sources, boolean refusesProblems, LongConsumer meter) throws IOException;
+    List<FirstPass> scanFiles(
+            List<Source> sources, boolean refusesProblems, Predicate<Source> clearsCandidates, LongConsumer meter)
+            throws IOException;
 
     /** Returns, for each file, those of {@code candidateKeys} that it holds unlabeled. */
     List<long[]> compareFiles(List<ScannedFile> files, EntrySet candidateKeys, LongConsumer meter) throws IOException;

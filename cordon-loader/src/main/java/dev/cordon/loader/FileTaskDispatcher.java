@@ -1,8 +1,5 @@
 package dev.cordon.loader;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.HashSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cordon.ingest.InvalidInputException;
@@ -24,7 +21,10 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -287,7 +287,13 @@ final class FileTaskDispatcher {
     private FileTaskResult callWorker(String workerId, Task task)
             throws StatusException, InterruptedException, IOException {
         FileTask message = task.message.apply();
-        BlockingClientCall<?, FileTaskEvent> call = createStub(workerId).runFileTask(task.needsCopy(workerId) ? message.toBuilder().setSourceWorkerId(task.requiredWorkerId).build() : message);
+        BlockingClientCall<?, FileTaskEvent> call = createStub(workerId)
+                .runFileTask(
+                        task.needsCopy(workerId)
+                                ? message.toBuilder()
+                                        .setSourceWorkerId(task.requiredWorkerId)
+                                        .build()
+                                : message);
         try {
             FileTaskEvent last = FileTaskEvent.getDefaultInstance();
             long readBytes = 0;

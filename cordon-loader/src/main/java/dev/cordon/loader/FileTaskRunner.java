@@ -1,7 +1,5 @@
 package dev.cordon.loader;
 
-import java.io.InputStream;
-import java.io.FilterInputStream;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -28,7 +26,10 @@ import dev.cordon.protocol.load.SourceLocation;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.StorageClient;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.hadoop.fs.Path;
@@ -50,6 +52,11 @@ public final class FileTaskRunner {
     private static final int OWN_CALL_COUNT = 2;
 
     private static final long HEAP_BYTES_PER_CALL = 160 << 20;
+
+    /** More candidates of a file are stored in a blob, since the client holds the results of all files. */
+    private static final int MAX_SENT_CANDIDATES = 32;
+
+    private static final int MAX_SENT_CANDIDATES_OF_COMPARED_FILE = 4_096;
 
     /** A task runs one pass, and another worker may run the next. */
     private static final RetainedBatches NOT_RETAINED = new RetainedBatches(0);
@@ -133,8 +140,8 @@ public final class FileTaskRunner {
                                 ? Source.openStoredFile(
                                         storage, location.getStored(), policy, Charset.forName(file.getEncoding()))
                                 : task.getSourceWorkerId().isEmpty()
- ? sources.createSource(policy, location, file.getPath())
- : copies.copySource(task.getSourceWorkerId(), policy, location, file.getPath()),
+                                        ? sources.createSource(policy, location, file.getPath())
+                                        : copies.copySource(task.getSourceWorkerId(), policy, location, file.getPath()),
                         file.getContentHash(),
                         file.hasChecksum() ? HashCode.fromInt(file.getChecksum()) : null));
             }
@@ -160,14 +167,28 @@ public final class FileTaskRunner {
                         entries));
         FileTaskResult.Builder result = FileTaskResult.newBuilder();
         try (FilePasses passes = createPasses(task, segments)) {
+            Predicate<Source> clearsCandidates = source ->
+                    Objects.requireNonNull(requestsByPath.get(source.path())).getClearsCandidates();
             for (FilePasses.FirstPass pass :
-                    passes.scanFiles(sources, task.getScan().getRefusesProblems(), meter)) {
-                result.addScans(Objects.requireNonNull(
-                                resultsByPath.get(pass.file().source().path()))
-                        .setContentHash(pass.file().contentHash())
-                        .setChecksum(
-                                Objects.requireNonNull(pass.file().checksum()).asInt())
-                        .addAllCandidates(Longs.asList(pass.candidates())));
+                    passes.scanFiles(sources, task.getScan().getRefusesProblems(), clearsCandidates, meter)) {
+                ScannedFile file = pass.file();
+                ScanResult.Builder scan = Objects.requireNonNull(
+                                resultsByPath.get(file.source().path()))
+                        .setContentHash(file.contentHash())
+                        .setChecksum(Objects.requireNonNull(file.checksum()).asInt());
+                long[] candidates = pass.candidates().apply();
+                // Only a bounded number of files is compared later.
+                if (pass.candidateCount()
+                        > (clearsCandidates.test(file.source())
+                                ? MAX_SENT_CANDIDATES
+                                : MAX_SENT_CANDIDATES_OF_COMPARED_FILE)) {
+                    ByteBuffer content = ByteBuffer.allocate(Math.multiplyExact(candidates.length, Long.BYTES));
+                    content.asLongBuffer().put(candidates);
+                    scan.setStoredCandidates(storage.blobs().writeBlob(content, task.getWriterTag()));
+                } else {
+                    scan.addAllCandidates(Longs.asList(candidates));
+                }
+                result.addScans(scan);
             }
         }
         return result.build();

@@ -12,13 +12,18 @@ import dev.cordon.loader.SegmentBuilder.SegmentConsumer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files in this process. */
 final class LocalPasses implements FilePasses {
+    /** A file with more unlabeled keys is read again to clear its candidates. */
+    private static final long MAX_UNLABELED_KEY_BYTES = 48 << 20;
+
     private final TaskPool files;
     private final TaskPool batches;
     private final TaskPool calls;
@@ -45,25 +50,30 @@ final class LocalPasses implements FilePasses {
     }
 
     @Override
-    public List<FirstPass> scanFiles(List<Source> sources, boolean refusesProblems, LongConsumer meter)
+    public List<FirstPass> scanFiles(
+            List<Source> sources, boolean refusesProblems, Predicate<Source> clearsCandidates, LongConsumer meter)
             throws IOException {
-        return files.mapItems(sources, source -> collectValues(source, refusesProblems, meter));
+        return files.mapItems(
+                sources, source -> collectValues(source, refusesProblems, clearsCandidates.test(source), meter));
     }
 
     @Override
     public List<long[]> compareFiles(List<ScannedFile> scanned, EntrySet candidateKeys, LongConsumer meter)
             throws IOException {
-        return files.mapItems(scanned, file -> {
-            EntrySet cleared = new EntrySet();
-            TaskPool.Sequence<long[]> tasks =
-                    batches.startSequence(keys -> LongStream.of(keys).forEach(cleared::addEntry));
-            file.readAgain(batch -> {
-                tasks.submitTask(() -> ValueCollector.findClearedKeys(batch, candidateKeys));
-                meter.accept(batch.length());
-            });
-            tasks.awaitResults();
-            return cleared.toArray();
+        return files.mapItems(
+                scanned, file -> compareFile(file, candidateKeys, meter).toArray());
+    }
+
+    private EntrySet compareFile(ScannedFile file, EntrySet candidateKeys, LongConsumer meter) throws IOException {
+        EntrySet cleared = new EntrySet();
+        TaskPool.Sequence<long[]> tasks =
+                batches.startSequence(keys -> LongStream.of(keys).forEach(cleared::addEntry));
+        file.readAgain(batch -> {
+            tasks.submitTask(() -> ValueCollector.findClearedKeys(batch, candidateKeys));
+            meter.accept(batch.length());
         });
+        tasks.awaitResults();
+        return cleared;
     }
 
     @Override
@@ -74,15 +84,18 @@ final class LocalPasses implements FilePasses {
         });
     }
 
-    private FirstPass collectValues(Source source, boolean refusesProblems, LongConsumer meter) throws IOException {
+    private FirstPass collectValues(
+            Source source, boolean refusesProblems, boolean clearsCandidates, LongConsumer meter) throws IOException {
         // Before the table is read, so that a later change to the file fails the check of one or the other.
         String originalHash = source.hashOriginal();
         SegmentBuilder values = new SegmentBuilder(source, segments);
         EntrySet candidateKeys = new EntrySet();
         LongStream.Builder candidates = LongStream.builder();
+        UnlabeledKeyLog unlabeled = new UnlabeledKeyLog(clearsCandidates ? MAX_UNLABELED_KEY_BYTES : 0);
         TaskPool.Sequence<ValueCollector.Values> tasks = batches.startSequence(found -> {
             values.addEntries(found.entries());
             addNewCandidates(found.candidates(), candidateKeys, candidates);
+            unlabeled.addKeys(found.unlabeledKeys());
         });
         AtomicLong readBytes = new AtomicLong();
         Hasher checksum = Hashing.crc32c().newHasher();
@@ -91,9 +104,10 @@ final class LocalPasses implements FilePasses {
         RetainedBatches.Recording recording = retained.startRecording(source);
         Source.Content content = source.readBatches(contentFunction, batch -> {
             recording.addBatch(batch);
+            unlabeled.addBatch(batch);
             long offset = readBytes.getAndAdd(batch.length());
             tasks.submitTask(() -> {
-                ValueCollector.Values found = ValueCollector.collectValues(batch);
+                ValueCollector.Values found = unlabeled.collectValues(batch);
                 if (refusesProblems && found.problem() instanceof ValueCollector.Problem problem) {
                     throw new InvalidInputException("%s: line %d: %s"
                             .formatted(
@@ -108,13 +122,18 @@ final class LocalPasses implements FilePasses {
         });
         tasks.awaitResults();
         values.flushSegment();
-        return new FirstPass(
-                new ScannedFile(
-                        source,
-                        originalHash.isEmpty() ? content.hash().toString() : originalHash,
-                        checksum.hash(),
-                        recording.finishRecording(content.schema())),
-                candidates.build().toArray());
+        ScannedFile file = new ScannedFile(
+                source,
+                originalHash.isEmpty() ? content.hash().toString() : originalHash,
+                checksum.hash(),
+                recording.finishRecording(content.schema()));
+        long[] pairs = candidates.build().toArray();
+        if (!clearsCandidates || pairs.length == 0) {
+            return FirstPass.create(file, pairs);
+        }
+        Optional<EntrySet> logged = unlabeled.findClearedKeys(candidateKeys);
+        EntrySet cleared = logged.isPresent() ? logged.get() : compareFile(file, candidateKeys, _ -> meter.accept(0));
+        return FirstPass.create(file, ValueCollector.filterCandidates(pairs, cleared, false));
     }
 
     /** Adds the pairs of each candidate that is not among {@code seenKeys}. A candidate's pairs are consecutive. */

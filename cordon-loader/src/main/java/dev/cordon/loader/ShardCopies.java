@@ -49,12 +49,13 @@ final class ShardCopies implements Closeable {
         if (location.getLength() > directory.toFile().getUsableSpace() / DISK_SHARE_DIVISOR) {
             throw new IOException(directory + " has too little free space for a copy of " + location.getUri());
         }
-        BlockingClientCall<?, ExternalChunk> call =
-                LoadServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId)).readExternalFile(location);
+        BlockingClientCall<?, ExternalChunk> call = LoadServiceGrpc.newBlockingV2Stub(transport.getChannel(workerId))
+                .readExternalFile(location);
         try {
             for (ExternalChunk chunk; (chunk = call.read(SILENCE_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) != null; ) {
                 if (copy.position() + chunk.getData().size() > location.getLength()) {
-                    throw new IOException(location.getUri() + " has more than its listed " + location.getLength() + " bytes");
+                    throw new IOException(
+                            location.getUri() + " has more than its listed " + location.getLength() + " bytes");
                 }
                 for (ByteBuffer bytes = chunk.getData().asReadOnlyByteBuffer(); bytes.hasRemaining(); ) {
                     copy.write(bytes);

@@ -9,6 +9,7 @@ import dev.cordon.loader.FilePasses.FirstPass;
 import dev.cordon.loader.FilePasses.Round;
 import dev.cordon.loader.FileTaskDispatcher.Task;
 import dev.cordon.protocol.TableReferences;
+import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
 import dev.cordon.protocol.load.CompareStep;
 import dev.cordon.protocol.load.FileRequest;
@@ -20,12 +21,14 @@ import dev.cordon.protocol.load.ScanStep;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.storage.BlobClient;
 import java.io.IOException;
+import java.nio.LongBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** Has trusted workers read the files. Only results pass through this process. */
 final class WorkerPasses implements FilePasses {
@@ -52,7 +55,8 @@ final class WorkerPasses implements FilePasses {
     }
 
     @Override
-    public List<FirstPass> scanFiles(List<Source> sources, boolean refusesProblems, LongConsumer meter)
+    public List<FirstPass> scanFiles(
+            List<Source> sources, boolean refusesProblems, Predicate<Source> clearsCandidates, LongConsumer meter)
             throws IOException {
         Map<String, FirstPass> passesByPath = new ConcurrentHashMap<>();
         runTasks(
@@ -64,6 +68,7 @@ final class WorkerPasses implements FilePasses {
                                 batch,
                                 file -> createRequest(file)
                                         .addAllBaseSegments(segments.listBaseBlocks(file.source()))
+                                        .setClearsCandidates(clearsCandidates.test(file.source()))
                                         .build()))
                         .setScan(ScanStep.newBuilder().setRefusesProblems(refusesProblems)),
                 (batch, result) -> {
@@ -71,18 +76,27 @@ final class WorkerPasses implements FilePasses {
                         Source source = batch.get(index).source();
                         ScanResult scan = result.getScans(index);
                         segments.addSegments(source, scan.getSegmentsByNameMap());
-                        passesByPath.put(
-                                source.path(),
-                                new FirstPass(
-                                        new ScannedFile(
-                                                source, scan.getContentHash(), HashCode.fromInt(scan.getChecksum())),
-                                        Longs.toArray(scan.getCandidatesList())));
+                        passesByPath.put(source.path(), createFirstPass(source, scan));
                     }
                 },
                 meter);
         return sources.stream()
                 .map(source -> Objects.requireNonNull(passesByPath.get(source.path())))
                 .toList();
+    }
+
+    private FirstPass createFirstPass(Source source, ScanResult scan) {
+        ScannedFile file = new ScannedFile(source, scan.getContentHash(), HashCode.fromInt(scan.getChecksum()));
+        if (!scan.hasStoredCandidates()) {
+            return FirstPass.create(file, Longs.toArray(scan.getCandidatesList()));
+        }
+        Block stored = scan.getStoredCandidates();
+        return new FirstPass(file, stored.getLength() / (2 * Long.BYTES), () -> {
+            LongBuffer content = blobs.readBlob(stored).slice().asLongBuffer();
+            long[] candidates = new long[content.remaining()];
+            content.get(candidates);
+            return candidates;
+        });
     }
 
     /** The keys travel as unpublished blobs, which each worker reads once. */
@@ -157,16 +171,16 @@ final class WorkerPasses implements FilePasses {
     private List<Task> createTasks(
             List<ScannedFile> files, Function<List<ScannedFile>, FileTask.Builder> createStep, BatchConsumer consumer) {
         return FileTaskDispatcher.batchFiles(
-                                transport,
-                                files,
-                                WorkerPasses::getRemote,
-                                file -> file.source().policy().text())
-                        .stream()
-                        .map(batch -> new Task(
-                                Lists.transform(batch, WorkerPasses::getRemote),
-                                () -> createTask(createStep.apply(batch), batch),
-                                result -> consumer.acceptResult(batch, result)))
-                        .toList();
+                        transport,
+                        files,
+                        WorkerPasses::getRemote,
+                        file -> file.source().policy().text())
+                .stream()
+                .map(batch -> new Task(
+                        Lists.transform(batch, WorkerPasses::getRemote),
+                        () -> createTask(createStep.apply(batch), batch),
+                        result -> consumer.acceptResult(batch, result)))
+                .toList();
     }
 
     private static FileRequest.Builder createRequest(ScannedFile file) {

@@ -40,7 +40,9 @@ class RetainedBatchesTest {
                         : null,
                 null);
         try (LocalPasses passes = new LocalPasses(1, 1, (_, _) -> {}, null, retained)) {
-            return passes.scanFiles(List.of(source), true, _ -> {}).getFirst().file();
+            return passes.scanFiles(List.of(source), true, _ -> false, _ -> {})
+                    .getFirst()
+                    .file();
         }
     }
 

@@ -1,13 +1,9 @@
 package dev.cordon.loader;
 
-import java.util.concurrent.CountDownLatch;
-import java.util.Collections;
-import java.util.stream.Stream;
-import java.util.function.BiConsumer;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.protocol.load.FileTask;
 import dev.cordon.protocol.load.FileTaskEvent;
 import dev.cordon.protocol.load.FileTaskResult;
@@ -26,11 +22,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -115,7 +115,8 @@ class FileTaskDispatcherTest {
 
         assertThat(resultCount).hasValue(tasks.size());
         assertThat(copies.getCount()).isZero();
-        assertThat(Collections.frequency(calledWorkerIds, "trusted-1")).isEqualTo(helperFails ? tasks.size() : SLOT_COUNT);
+        assertThat(Collections.frequency(calledWorkerIds, "trusted-1"))
+                .isEqualTo(helperFails ? tasks.size() : SLOT_COUNT);
     }
 
     private FileTaskDispatcher.Task createTask(String requiredWorkerId) {
@@ -127,7 +128,11 @@ class FileTaskDispatcherTest {
 
     private void runTask(Duration retryTimeout, Consumer<StreamObserver<FileTaskEvent>> responder) throws IOException {
         FileTaskDispatcher.runTasks(
-                startWorkers((_, response) -> responder.accept(response)), List.of(createTask("")), _ -> {}, retryTimeout, () -> System.nanoTime() + pausedNanos.get());
+                startWorkers((_, response) -> responder.accept(response)),
+                List.of(createTask("")),
+                _ -> {},
+                retryTimeout,
+                () -> System.nanoTime() + pausedNanos.get());
     }
 
     /** Returns the client's transport. */
@@ -152,7 +157,8 @@ class FileTaskDispatcherTest {
         return new LoadServiceGrpc.LoadServiceImplBase() {
             @Override
             public void getLoadCapacity(GetLoadCapacityRequest request, StreamObserver<LoadCapacity> response) {
-                response.onNext(LoadCapacity.newBuilder().setTaskCount(SLOT_COUNT).build());
+                response.onNext(
+                        LoadCapacity.newBuilder().setTaskCount(SLOT_COUNT).build());
                 response.onCompleted();
             }
 

@@ -4,14 +4,12 @@ import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.label.dictionary.Dictionary;
 import dev.cordon.ingest.label.dictionary.EntrySet;
 import dev.cordon.ingest.label.entry.Entries;
-import dev.cordon.ingest.label.record.LabelReader;
-import dev.cordon.ingest.label.text.NormalizedText;
-import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,21 +29,38 @@ public final class ValueCollector {
      * What the first pass found in one batch.
      *
      * @param candidates pairs of a candidate's key and one of its entries
+     * @param unlabeledKeys can replace the second pass over the batch, for the candidates that they cover
      */
     @SuppressWarnings("ArrayRecordComponent")
     public record Values(
-            long[] entries, long[] candidates, @Nullable Problem problem) {}
+            long[] entries,
+            long[] candidates,
+            UnlabeledKeys unlabeledKeys,
+            @Nullable Problem problem) {}
 
     /** Why a file must be refused, with the offset of the record in its batch. */
     public record Problem(int offset, String message) {}
 
     public static Values collectValues(Records records) {
+        return collectValues(records, new HashSet<>());
+    }
+
+    /**
+     * @param columnKeys of the columns in which other batches have candidates. {@link Values#unlabeledKeys} also covers those,
+     *     and the columns of this batch's candidates are added.
+     */
+    public static Values collectValues(Records records, Set<Long> columnKeys) {
         BatchValues batch = new BatchValues(records);
-        long[] clearedKeys =
-                batch.candidateKeys.getSize() > 0 ? findClearedKeys(records, batch.candidateKeys) : new long[0];
-        LongStream.of(selectEntries(batch.scanCandidates.build().toArray(), clearedKeys))
+        UnlabeledKeys unlabeled = new UnlabeledKeys(records, columnKey -> {
+            if (batch.candidateKeys.getFlags(columnKey) != 0) {
+                columnKeys.add(columnKey);
+            }
+            return columnKeys.contains(columnKey);
+        });
+        LongStream.of(selectEntries(
+                        batch.scanCandidates.build().toArray(), findClearedKeys(unlabeled, batch.candidateKeys)))
                 .forEach(batch.entries::addEntry);
-        return new Values(batch.entries.toArray(), batch.candidates.build().toArray(), batch.problem);
+        return new Values(batch.entries.toArray(), batch.candidates.build().toArray(), unlabeled, batch.problem);
     }
 
     /** The keys of several {@link Values#candidates}. The second pass is needed unless there is none. */
@@ -61,61 +76,13 @@ public final class ValueCollector {
 
     /** The second pass: returns those of {@code candidateKeys} that {@code records} hold unlabeled. */
     public static long[] findClearedKeys(Records records, Dictionary candidateKeys) {
-        Schema schema = records.schema();
-        LabelReader labels = new LabelReader(records);
-        NormalizedText text = new NormalizedText();
-        EntrySet cleared = new EntrySet();
-        EntrySet seenValues = new EntrySet();
-        int[] columnIndexes = IntStream.range(0, schema.getColumnCount())
-                .filter(index -> schema.getColumn(index).isPublic()
-                        && !schema.isStructure(index)
-                        && candidateKeys.getFlags(computeColumnKey(schema.getColumn(index))) != 0)
-                .toArray();
-        while (columnIndexes.length > 0 && labels.readNextRecord()) {
-            for (int index : columnIndexes) {
-                Schema.Column column = schema.getColumn(index);
-                if (labels.getExclusion() != null || labels.fields.isLabeled(index)) {
-                    continue;
-                }
-                RecordParser entries = labels.record.parseEntries(index);
-                RecordParser fields = entries == null ? labels.record : entries;
-                int endField = entries == null ? index + 1 : entries.getFieldCount();
-                for (int field = entries == null ? index : 0; field < endField; field++) {
-                    if (fields.getFieldLength(field) > 2) {
-                        text.setValue(fields, field);
-                        clearValue(text, column, candidateKeys, seenValues, cleared);
-                    }
-                }
-            }
-        }
-        return cleared.toArray();
+        return findClearedKeys(UnlabeledKeys.readKeys(records, candidateKeys), candidateKeys);
     }
 
-    private static void clearValue(
-            NormalizedText text,
-            Schema.Column column,
-            Dictionary candidateKeys,
-            EntrySet seenValues,
-            EntrySet cleared) {
-        // Deriving the spellings of a date or a list costs far more than this test.
-        if (text.getTokenCount() > 1
-                && !seenValues.addEntry(
-                        Entries.combineKeys(text.computeKey(), column.key() + text.getLength(0, 1)) | Entries.VALUE)) {
-            return;
-        }
-        do {
-            long key = Entries.combineKeys(text.computeKey(), column.key());
-            if (!BatchValues.isDictionaryValue(text, column)) {
-                continue;
-            }
-            // An unlabeled text that mentions a labeled name is a copy to withhold, and cancels no whole value or item.
-            if (text.getOrigin().countsInPublicFields() && candidateKeys.getFlags(key) != 0) {
-                cleared.addEntry(key | Entries.PUBLIC_VALUE);
-            }
-            if (candidateKeys.getFlags(computeWordKey(key)) != 0) {
-                cleared.addEntry(computeWordKey(key) | Entries.PUBLIC_VALUE);
-            }
-        } while (text.decodeEscapes());
+    private static long[] findClearedKeys(UnlabeledKeys unlabeled, Dictionary candidateKeys) {
+        EntrySet cleared = new EntrySet();
+        unlabeled.findClearedKeys(candidateKeys, cleared);
+        return cleared.toArray();
     }
 
     /** Among the candidates' keys if {@code column} has a candidate. The second pass skips the other columns. */

@@ -1,20 +1,12 @@
 package dev.cordon.tests.storage;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import com.google.common.hash.Hashing;
-import com.google.common.collect.Iterators;
-import dev.cordon.protocol.TableReferences;
-import dev.cordon.storage.BlobNames;
-import dev.cordon.protocol.load.FileTask;
-import dev.cordon.protocol.load.FileTaskEvent;
-import dev.cordon.protocol.load.SanitizeStep;
-import dev.cordon.protocol.load.SourceLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
@@ -23,12 +15,18 @@ import dev.cordon.loader.Ingester;
 import dev.cordon.loader.Progress;
 import dev.cordon.loader.Source;
 import dev.cordon.loader.SourceList;
+import dev.cordon.protocol.TableReferences;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.load.FileTask;
+import dev.cordon.protocol.load.FileTaskEvent;
 import dev.cordon.protocol.load.GetLoadCapacityRequest;
 import dev.cordon.protocol.load.LoadServiceGrpc;
+import dev.cordon.protocol.load.SanitizeStep;
+import dev.cordon.protocol.load.SourceLocation;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.ClusterUnavailableException;
+import dev.cordon.storage.BlobNames;
 import dev.cordon.tests.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -41,6 +39,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
@@ -172,7 +172,8 @@ class WorkerIngestTest {
         assertThatThrownBy(() -> sanitizeCopy(getUri(file), rows.length(), checksum))
                 .hasMessageContaining("read-roots.txt");
         assertThatThrownBy(() -> LoadServiceGrpc.newBlockingStub(cluster.transport.getChannel(workerIds.getFirst()))
-                        .readExternalFile(SourceLocation.newBuilder().setUri(uri).build())
+                        .readExternalFile(
+                                SourceLocation.newBuilder().setUri(uri).build())
                         .next())
                 .hasMessageContaining("PERMISSION_DENIED");
     }
@@ -187,8 +188,9 @@ class WorkerIngestTest {
                 .setPath("/copied/a.csv")
                 .setChecksum(checksum)
                 .setLocation(SourceLocation.newBuilder().setUri(uri).setLength(length));
-        FileTaskEvent last = Iterators.getLast(
-                LoadServiceGrpc.newBlockingStub(cluster.transport.getChannel(workerIds.getLast())).runFileTask(task.build()));
+        FileTaskEvent last =
+                Iterators.getLast(LoadServiceGrpc.newBlockingStub(cluster.transport.getChannel(workerIds.getLast()))
+                        .runFileTask(task.build()));
         return TableReferences.decodeFiles(last.getResult().getEntriesList()).getFirst();
     }
 

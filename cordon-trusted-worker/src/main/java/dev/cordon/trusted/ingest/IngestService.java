@@ -1,6 +1,5 @@
 package dev.cordon.trusted.ingest;
 
-import dev.cordon.protocol.load.LoadServiceGrpc;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -22,6 +21,7 @@ import dev.cordon.protocol.ingest.SelectBlocksRequest;
 import dev.cordon.protocol.ingest.SelectBlocksResponse;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksRequest;
 import dev.cordon.protocol.ingest.WithdrawOutdatedBlocksResponse;
+import dev.cordon.protocol.load.LoadServiceGrpc;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.trusted.WorkerContext;
@@ -66,7 +66,8 @@ public final class IngestService extends IngestServiceGrpc.IngestServiceImplBase
         context.addService(
                 GuardedService.allow(new CodeRecheckService(context.getStorage(), dictionary), Role.COORDINATOR));
         context.addService(GuardedService.allow(
-                new LoadService(context, service.writer, dictionary.getDirectory()), Role.ADMINISTRATOR).withMethodRoles(LoadServiceGrpc.getReadExternalFileMethod(), Role.TRUSTED_WORKER));
+                        new LoadService(context, service.writer, dictionary.getDirectory()), Role.ADMINISTRATOR)
+                .withMethodRoles(LoadServiceGrpc.getReadExternalFileMethod(), Role.TRUSTED_WORKER));
     }
 
     @Override

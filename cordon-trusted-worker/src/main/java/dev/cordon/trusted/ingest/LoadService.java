@@ -1,13 +1,12 @@
 package dev.cordon.trusted.ingest;
 
-import dev.cordon.protocol.load.SourceLocation;
-import dev.cordon.protocol.load.ExternalChunk;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.loader.FileTaskRunner;
 import dev.cordon.protocol.load.CommitExportResponse;
 import dev.cordon.protocol.load.ExportStep;
+import dev.cordon.protocol.load.ExternalChunk;
 import dev.cordon.protocol.load.ExternalFiles;
 import dev.cordon.protocol.load.FileTask;
 import dev.cordon.protocol.load.FileTaskEvent;
@@ -16,6 +15,7 @@ import dev.cordon.protocol.load.GetLoadCapacityRequest;
 import dev.cordon.protocol.load.ListExternalFilesRequest;
 import dev.cordon.protocol.load.LoadCapacity;
 import dev.cordon.protocol.load.LoadServiceGrpc;
+import dev.cordon.protocol.load.SourceLocation;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.protocol.transport.Identity;
 import dev.cordon.trusted.WorkerContext;
@@ -145,26 +145,26 @@ final class LoadService extends LoadServiceGrpc.LoadServiceImplBase {
     }
 
     private static void sendFailure(StreamObserver<?> response, Throwable e) {
-            // Hadoop's local file system throws FSError for a failed read or write, which a retry would repeat.
-            Status status = switch (e) {
-                case InvalidInputException _, IllegalArgumentException _, UnsupportedFileSystemException _ ->
-                    Status.INVALID_ARGUMENT;
-                case AccessDeniedException _, AccessControlException _ -> Status.PERMISSION_DENIED;
-                case FileNotFoundException _, NoSuchFileException _ -> Status.NOT_FOUND;
-                case FileAlreadyExistsException _ -> Status.ALREADY_EXISTS;
-                case InterruptedIOException _,
-                        ClosedByInterruptException _,
-                        CancellationException _,
-                        RejectedExecutionException _ -> Status.UNAVAILABLE;
-                case IOException _, UncheckedIOException _ ->
-                    Failures.getExitStatus(e) == Failures.EXIT_UNAVAILABLE ? Status.UNAVAILABLE : Status.UNKNOWN;
-                default -> Status.FAILED_PRECONDITION;
-            };
-            response.onError(status.withDescription(
-                            e instanceof LinkageError
-                                    ? e.toString()
-                                    : Objects.requireNonNullElse(e.getMessage(), e.toString()))
-                    .asException());
+        // Hadoop's local file system throws FSError for a failed read or write, which a retry would repeat.
+        Status status = switch (e) {
+            case InvalidInputException _, IllegalArgumentException _, UnsupportedFileSystemException _ ->
+                Status.INVALID_ARGUMENT;
+            case AccessDeniedException _, AccessControlException _ -> Status.PERMISSION_DENIED;
+            case FileNotFoundException _, NoSuchFileException _ -> Status.NOT_FOUND;
+            case FileAlreadyExistsException _ -> Status.ALREADY_EXISTS;
+            case InterruptedIOException _,
+                    ClosedByInterruptException _,
+                    CancellationException _,
+                    RejectedExecutionException _ -> Status.UNAVAILABLE;
+            case IOException _, UncheckedIOException _ ->
+                Failures.getExitStatus(e) == Failures.EXIT_UNAVAILABLE ? Status.UNAVAILABLE : Status.UNKNOWN;
+            default -> Status.FAILED_PRECONDITION;
+        };
+        response.onError(status.withDescription(
+                        e instanceof LinkageError
+                                ? e.toString()
+                                : Objects.requireNonNullElse(e.getMessage(), e.toString()))
+                .asException());
     }
 
     /** Reports progress, and ends the task's threads once the client has gone. */

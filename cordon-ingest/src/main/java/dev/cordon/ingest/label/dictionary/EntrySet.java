@@ -36,12 +36,6 @@ public final class EntrySet implements Dictionary {
         return Entries.getFlags(slots[findSlot(key)]);
     }
 
-    public long countCommonKeys(EntrySet other) {
-        return Arrays.stream(other.slots)
-                .filter(entry -> entry != 0 && getFlags(Entries.getKey(entry)) != 0)
-                .count();
-    }
-
     public int getSize() {
         return size;
     }
