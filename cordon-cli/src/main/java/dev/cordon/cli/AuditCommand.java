@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterators;
 import dev.cordon.protocol.audit.AccessAuditQuery;
+import dev.cordon.protocol.audit.AccessRecord;
 import dev.cordon.protocol.audit.LinkAuditQuery;
 import dev.cordon.protocol.audit.LinkAuditRecord;
 import dev.cordon.protocol.audit.PayloadKind;
@@ -25,13 +26,17 @@ import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
 @Command(
         name = "audit",
         description = "Prints what the gateways have sent to the untrusted pool, oldest first.",
         subcommands = AuditPruneCommand.class)
+@SuppressWarnings("NullAway.Init")
 final class AuditCommand implements Callable<Integer> {
     enum Kind {
         BLOCK,
@@ -39,6 +44,9 @@ final class AuditCommand implements Callable<Integer> {
         TASK,
         CONTROL
     }
+
+    @Spec
+    CommandSpec command;
 
     @Mixin
     ClusterOption cluster = new ClusterOption();
@@ -85,18 +93,48 @@ final class AuditCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (!until.equals(Instant.EPOCH) && !until.isAfter(since)) {
+            throw new ParameterException(
+                    command.commandLine(), "--until is exclusive, so " + until + " must be after --since " + since);
+        }
         try (Transport transport = cluster.openTransport()) {
             AuditReader reader = new AuditReader(transport);
             Writer output = new BufferedWriter(new OutputStreamWriter(System.out, UTF_8));
+            boolean hasRecords;
             if (isAccessLog) {
-                format.writeAccessRecords(reader.readAccessLog(createAccessQuery()), output);
+                Iterator<AccessRecord> records = reader.readAccessLog(createAccessQuery());
+                hasRecords = records.hasNext();
+                format.writeAccessRecords(records, output);
             } else {
-                format.writeLinkRecords(readLinkRecords(reader), output);
+                Iterator<LinkAuditRecord> records = readLinkRecords(reader);
+                hasRecords = records.hasNext();
+                format.writeLinkRecords(records, output);
             }
             output.flush();
             reader.checkComplete();
+            if (!hasRecords) {
+                reportUnknownNames(reader);
+            }
         }
         return 0;
+    }
+
+    /** An empty answer to a glob or to a typing error would read as if nothing had left. */
+    private void reportUnknownNames(AuditReader reader) {
+        if (!path.isEmpty()
+                && reader.listSanitizedIds(path).isEmpty()
+                && !reader.readAccessLog(
+                                AccessAuditQuery.newBuilder().setPath(path).build())
+                        .hasNext()) {
+            System.err.println("cordon: no ingested file is at " + path
+                    + ", and the access log does not name it. Check the spelling; --path takes no glob.");
+        }
+        if (!user.isEmpty()
+                && !reader.readAccessLog(
+                                AccessAuditQuery.newBuilder().setUser(user).build())
+                        .hasNext()) {
+            System.err.println("cordon: the access log names no user " + user + ". Check the spelling.");
+        }
     }
 
     private Iterator<LinkAuditRecord> readLinkRecords(AuditReader reader) {

@@ -13,11 +13,14 @@ import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.provision.ClusterDirectory;
 import dev.cordon.provision.FormatRequest;
+import dev.cordon.storage.CatalogClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,11 +78,18 @@ final class ClusterCommand {
                 .forEach(node ->
                         System.out.printf("%nWaiting: %s: %s", node.member().id(), node.reason()));
         System.out.printf(
-                "%nLeader: %s%nLink: %,d bytes to untrusted, %,d bytes to trusted%nBlocks pending upload: %s%n",
+                "%nLeader: %s%nLink: %s%nBlocks pending upload: %s%n",
                 Objects.toString(status.leaderId(), "none"),
-                status.linkBytesToUntrusted(),
-                status.linkBytesToTrusted(),
+                describeLink(status),
                 Objects.toString(status.blocksPendingUpload(), "unknown"));
+    }
+
+    private static String describeLink(ClusterStatus status) {
+        String totals = "%,d bytes to untrusted, %,d bytes to trusted"
+                .formatted(status.linkBytesToUntrusted(), status.linkBytesToTrusted());
+        return status.uncountedGatewayIds().isEmpty()
+                ? totals
+                : "unknown; without " + String.join(", ", status.uncountedGatewayIds()) + ", " + totals;
     }
 
     @Command(name = "start-node", description = "Restarts one dead node, and returns once its process runs.")
@@ -109,12 +119,21 @@ final class ClusterCommand {
                 throw new ParameterException(
                         command.commandLine(), "The cluster has no trusted worker with ID " + workerId);
             }
+            Set<String> announcedRunIds = new HashSet<>();
             for (int absentCount = 0; absentCount < MAX_ABSENT_POLL_COUNT; Thread.sleep(DRAIN_POLL_INTERVAL)) {
                 DrainStatus status = transport
                         .getCoordinator()
                         .call(channel -> JobServiceGrpc.newBlockingStub(channel).drainWorker(request));
                 absentCount = status.getHasSession() ? 0 : absentCount + 1;
-                if (status.getHasSession() && status.getRunningTaskCount() == 0 && status.getAwaitedJobCount() == 0) {
+                List<String> runIds = listHostedRunIds(transport, workerId);
+                runIds.stream()
+                        .filter(announcedRunIds::add)
+                        .forEach(id -> System.err.println(
+                                "Waiting for the detached run " + id + ", which " + workerId + " hosts"));
+                if (status.getHasSession()
+                        && status.getRunningTaskCount() == 0
+                        && status.getAwaitedJobCount() == 0
+                        && runIds.isEmpty()) {
                     System.out.printf(
                             "%s is drained. Jobs whose map output on it is not cached, and is computed again: %d%n",
                             workerId, status.getUncachedJobCount());
@@ -123,6 +142,14 @@ final class ClusterCommand {
             }
             throw new IOException("The coordinator leader does not hear " + workerId + ", so it cannot be drained");
         }
+    }
+
+    private static List<String> listHostedRunIds(Transport transport, String workerId) throws IOException {
+        return new CatalogClient(transport.getCoordinator())
+                .listWorkers().stream()
+                        .filter(worker -> worker.getWorkerId().equals(workerId))
+                        .flatMap(worker -> worker.getHostedRunIdsList().stream())
+                        .toList();
     }
 
     @Command(name = "stop", description = "Stops every process. The data stays.")
@@ -181,9 +208,10 @@ final class ClusterCommand {
                     .put("state", node.state().name())
                     .put("reason", node.reason());
         }
-        json.putObject("link")
+        ObjectNode link = json.putObject("link")
                 .put("bytes_to_untrusted", status.linkBytesToUntrusted())
                 .put("bytes_to_trusted", status.linkBytesToTrusted());
+        status.uncountedGatewayIds().forEach(link.putArray("uncounted_gateways")::add);
         return json.put("blocks_pending_upload", status.blocksPendingUpload()).put("leader", status.leaderId());
     }
 

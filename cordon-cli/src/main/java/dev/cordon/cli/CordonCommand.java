@@ -8,6 +8,8 @@ import dev.cordon.protocol.node.RegionalSettings;
 import dev.cordon.protocol.transport.Failures;
 import dev.cordon.reference.ReferenceSettings;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine;
@@ -96,7 +98,27 @@ public final class CordonCommand {
         System.setProperty(ReferenceSettings.CHARSET, settings.charset().name());
         boolean runsDrivers = Set.of("jar", "batch", "explain").contains(command.getCommandName());
         (runsDrivers ? settings : settings.override(null, "en_US", null)).applyToProcess();
-        return new CommandLine.RunLast().execute(parseResult);
+        int exitStatus = new CommandLine.RunLast().execute(parseResult);
+        // As with 'hadoop jar', a driver decides what its output means for its status.
+        if (exitStatus == 0 && !command.getCommandName().equals("jar") && hasLostOutput()) {
+            return reportFailure(
+                    new IOException("The command has run, but could not write its standard output"),
+                    command,
+                    parseResult);
+        }
+        return exitStatus;
+    }
+
+    /** The reader of a pipe may stop early, as {@code head} does, and reports its own failures. */
+    private static boolean hasLostOutput() {
+        try {
+            return System.out.checkError()
+                    && !Files.readSymbolicLink(Path.of("/proc/self/fd/1"))
+                            .toString()
+                            .startsWith("pipe:");
+        } catch (IOException e) {
+            return true;
+        }
     }
 
     private static int reportWrongUsage(ParameterException exception, String[] arguments) {

@@ -61,7 +61,7 @@ final class PurgeCommand implements Callable<Integer> {
                     throw new FileNotFoundException(path + " has no file and no old version");
                 }
                 describePurge(path, result, json, lines);
-                hasDerivedOutputs = result.getDerivedOutputsCount() > 0;
+                hasDerivedOutputs = result.getDerivedOutputsCount() > 0 || result.getRedactedJobCount() > 0;
             }
             boolean isDictionaryErased = true;
             ArrayNode sharingPaths = json.putArray("dictionary_kept_by");

@@ -132,7 +132,10 @@ final class RunControl {
     /** Whether a process executes {@code run}, or the leader will start one. */
     static boolean mayContinue(Run run) {
         Duration timeout = run.hasDelegation() ? DETACHED_SILENCE_TIMEOUT : RunRecorder.HEARTBEAT_TIMEOUT;
-        return !run.getEnded() && !run.getClientId().isEmpty() && run.getSilentMillis() <= timeout.toMillis();
+        return !run.getEnded()
+                && !run.getHasInvalidDelegation()
+                && !run.getClientId().isEmpty()
+                && run.getSilentMillis() <= timeout.toMillis();
     }
 
     static RunSummary getSummary(Transport transport, String runId) throws IOException {

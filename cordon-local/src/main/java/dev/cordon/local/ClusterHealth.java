@@ -149,6 +149,15 @@ public record ClusterHealth(
         return poolStatus == null ? LinkBytes.getDefaultInstance() : sumLinkBytes(poolStatus);
     }
 
+    /** The gateways among {@code members} whose bytes {@link #sumLinkBytes()} lacks. */
+    List<String> listUncountedGatewayIds(List<Member> members) {
+        return members.stream()
+                .filter(member -> member.role() == Role.GATEWAY)
+                .map(Member::id)
+                .filter(id -> poolStatus == null || !poolStatus.containsUsageByGateway(id))
+                .toList();
+    }
+
     public static LinkBytes sumLinkBytes(PoolStatus pool) {
         List<LinkBytes> counts = pool.getUsageByGatewayMap().values().stream()
                 .flatMap(usage -> Stream.of(usage.getJobs(), usage.getUploads(), usage.getControl()))

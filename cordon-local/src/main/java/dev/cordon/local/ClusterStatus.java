@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cluster's processes and link.
  *
+ * @param uncountedGatewayIds the gateways whose bytes the link's totals lack, since the leader has not heard them
  * @param leaderId null without a coordinator leader
  * @param blocksPendingUpload null without a coordinator leader
  */
@@ -21,6 +22,7 @@ public record ClusterStatus(
         List<Node> nodes,
         long linkBytesToUntrusted,
         long linkBytesToTrusted,
+        List<String> uncountedGatewayIds,
         @Nullable String leaderId,
         @Nullable Long blocksPendingUpload) {
     /** RECOVERING is a process that runs, but that the cluster does not count on. */
@@ -59,6 +61,7 @@ public record ClusterStatus(
                     members.stream().map(member -> createNode(member, health)).toList(),
                     link.getToUntrusted(),
                     link.getToTrusted(),
+                    health.listUncountedGatewayIds(members),
                     health.leaderId(),
                     pool == null ? null : pool.getBlocksPendingUpload());
         }

@@ -181,7 +181,7 @@ public final class LocalCluster {
 
     /** Sends SIGKILL to a node, or to the link emulator, and returns once it is gone. */
     public void killNode(String nodeId) throws IOException {
-        kill(List.of(getFiles(nodeId)));
+        kill(List.of(getFiles(nodeId)), findProcess(nodeId).stream().toList());
     }
 
     /** Returns once no process of the cluster is left. */
@@ -194,7 +194,7 @@ public final class LocalCluster {
             });
         }
         waitForExit(all, TERMINATE_TIMEOUT);
-        kill(all);
+        kill(all, NodeFiles.listProcesses(all));
     }
 
     public ClusterStatus getStatus() throws IOException {
@@ -227,6 +227,7 @@ public final class LocalCluster {
                 nodes,
                 link.getByteCount(LinkState.Direction.TO_UNTRUSTED),
                 link.getByteCount(LinkState.Direction.TO_TRUSTED),
+                List.of(),
                 health.leaderId(),
                 pool == null ? null : pool.getBlocksPendingUpload());
     }
@@ -301,9 +302,7 @@ public final class LocalCluster {
         }
     }
 
-    private static void kill(List<NodeFiles> nodes) throws IOException {
-        List<ProcessHandle> processes =
-                nodes.stream().flatMap(files -> files.findProcess().stream()).toList();
+    private static void kill(List<NodeFiles> nodes, List<ProcessHandle> processes) throws IOException {
         for (ProcessHandle process : processes) {
             List<ProcessHandle> descendants = process.descendants().toList();
             process.destroyForcibly();

@@ -55,6 +55,23 @@ record NodeFiles(String id, Path directory, Path processIdFile) {
         return findProcess(processIdFile).or(() -> findProcess(directory.resolve(NodeProcess.READY_FILE)));
     }
 
+    /** The JVMs of {@code nodes} and their supervisors, also those that no file names, as after overlapping starts. */
+    static List<ProcessHandle> listProcesses(List<NodeFiles> nodes) {
+        return ProcessHandle.allProcesses()
+                .filter(process -> {
+                    List<String> arguments =
+                            process.info().arguments().map(List::of).orElse(List.of());
+                    return nodes.stream()
+                            .anyMatch(files -> arguments.contains(files.getTemporaryDirectoryOption())
+                                    && arguments.getLast().equals(files.directory.toString()));
+                })
+                .toList();
+    }
+
+    String getTemporaryDirectoryOption() {
+        return "-Djava.io.tmpdir=" + directory.resolve(NodeProcess.TEMPORARY_DIRECTORY);
+    }
+
     /** A process counts only when its last argument is this directory, since IDs are reused and zombies have none. */
     private Optional<ProcessHandle> findProcess(Path file) {
         return readProcessId(file)

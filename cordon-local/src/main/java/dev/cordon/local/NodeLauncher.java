@@ -115,7 +115,7 @@ final class NodeLauncher {
     private Process launch(Program program, List<String> javaOptions, List<Integer> pinnedCores, NodeFiles files)
             throws IOException {
         Path directory = files.directory();
-        Path temporaryDirectory = Files.createDirectories(directory.resolve(NodeProcess.TEMPORARY_DIRECTORY));
+        Files.createDirectories(directory.resolve(NodeProcess.TEMPORARY_DIRECTORY));
         // A paused process gets SIGHUP when the shell that started its process group exits.
         List<String> command = new ArrayList<>(
                 List.of("nohup", "sh", "-c", SUPERVISOR, files.processIdFile().toString()));
@@ -128,7 +128,7 @@ final class NodeLauncher {
         command.add("-XX:+UseSerialGC");
         command.addAll(javaOptions);
         program.findAotCache().ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
-        command.add("-Djava.io.tmpdir=" + temporaryDirectory);
+        command.add(files.getTemporaryDirectoryOption());
         command.addAll(options.javaOptions());
         command.addAll(List.of(program.mainClassName(), directory.toString()));
         ProcessBuilder builder = new ProcessBuilder(command)

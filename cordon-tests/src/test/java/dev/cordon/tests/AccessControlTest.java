@@ -20,6 +20,7 @@ import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -157,6 +158,34 @@ class AccessControlTest {
             }
         }
         return files;
+    }
+
+    @Test
+    void emptyAuditNamesItsCause() throws IOException {
+        assertThat(cordon.run("audit", "--path=/data/*").errors()).contains("no ingested file is at /data/*");
+        assertThat(cordon.run("audit", "--access", "--user=alize").errors()).contains("names no user alize");
+        assertThat(cordon.run("audit", "--path=/data", "--until=2001-01-01")
+                        .assertSuccess()
+                        .errors())
+                .isEmpty();
+        cordon.run("audit", "--since=2001-01-01", "--until=2001-01-01").assertFailure(2, "--until is exclusive");
+    }
+
+    @Test
+    void commandFailsIfItsOutputIsLostButNotIfItsReaderHasEnded() throws Exception {
+        ProcessBuilder command = new ProcessBuilder(
+                        TestLauncher.writeLauncher(directory.resolve("launcher"))
+                                .toString(),
+                        "audit",
+                        "--access",
+                        "--cluster=" + directory.resolve("olga"))
+                .redirectError(ProcessBuilder.Redirect.DISCARD);
+        Process unread = command.start();
+        unread.getInputStream().close();
+
+        assertThat(unread.waitFor()).isZero();
+        assertThat(command.redirectOutput(new File("/dev/full")).start().waitFor())
+                .isEqualTo(1);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.cordon.trusted;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cordon.protocol.blob.BlobServiceGrpc;
 import dev.cordon.protocol.catalog.PurgeState;
 import dev.cordon.protocol.node.NodeConfig;
@@ -37,6 +39,7 @@ public final class WorkerContext implements AutoCloseable {
     private volatile BooleanSupplier isDiskStalled = () -> false;
     private volatile BooleanSupplier retainsPurgedData = () -> false;
     private volatile @Nullable BlockDecoder decoder;
+    private final Multiset<String> hostedRunIds = ConcurrentHashMultiset.create();
     private volatile @Nullable Consumer<Run> runStarter;
 
     /** Erases what one part of a worker keeps of purged data. It may run concurrently, and again for the same purge. */
@@ -149,6 +152,11 @@ public final class WorkerContext implements AutoCloseable {
     /** {@code starter} gets each detached run that the leader assigns to this worker, and must not block. */
     public void setRunStarter(Consumer<Run> starter) {
         runStarter = starter;
+    }
+
+    /** Has each detached run once for each of its processes on this worker. Thread-safe. */
+    public Multiset<String> getHostedRunIds() {
+        return hostedRunIds;
     }
 
     public Optional<Consumer<Run>> findRunStarter() {

@@ -61,7 +61,9 @@ public record RunSummary(Run run, List<JobReport> jobs, boolean lacksTrustedWork
         if (!states.contains(DriverState.DRIVER_STATE_WAITING) && !states.contains(DriverState.DRIVER_STATE_RUNNING)) {
             return State.FAILED;
         }
-        if (run.getEnded() || run.getSilentMillis() > RunRecorder.HEARTBEAT_TIMEOUT.toMillis()) {
+        if (run.getEnded()
+                || run.getHasInvalidDelegation()
+                || run.getSilentMillis() > RunRecorder.HEARTBEAT_TIMEOUT.toMillis()) {
             return State.INTERRUPTED;
         }
         List<JobReport> running = listRunningJobs();

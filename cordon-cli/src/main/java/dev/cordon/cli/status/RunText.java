@@ -154,10 +154,12 @@ public record RunText(RunSummary summary, ZoneId zone) {
                         : "Fix the cause, and when the run has ended, run " + resume + ".";
             case FAILED -> "Fix the cause, then run " + resume + ".";
             case INTERRUPTED ->
-                summary.run().hasDelegation()
-                        ? "The run's process has stopped, and the cluster starts another. If the run stays interrupted, see"
-                                + " `cordon batch log " + summary.getId() + "`, and run " + resume + "."
-                        : "The batch command has stopped. Run " + resume + ".";
+                summary.run().getHasInvalidDelegation()
+                        ? "The permission of the detached run has expired or was revoked. Run " + resume + "."
+                        : summary.run().hasDelegation()
+                                ? "The run's process has stopped, and the cluster starts another. If the run stays interrupted, see"
+                                        + " `cordon batch log " + summary.getId() + "`, and run " + resume + "."
+                                : "The batch command has stopped. Run " + resume + ".";
             case BLOCKED ->
                 summary.lacksTrustedWorkers()
                         ? "Fewer than two trusted workers are up. Start those that `cordon cluster status` shows as down; the run then continues."

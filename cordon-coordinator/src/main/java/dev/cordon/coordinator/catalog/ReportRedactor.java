@@ -12,6 +12,7 @@ import dev.cordon.storage.RecoveryPaths;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -154,8 +155,24 @@ final class ReportRedactor {
                 && !job.getRecoveryPurged();
     }
 
+    /** Call after the erasure. Lists each path once, if it still stores something or a task may yet add a recovery copy. */
     List<DerivedOutput> getDerivedOutputs() {
-        return derivedOutputs;
+        if (!namespace.erasesCopies()) {
+            return derivedOutputs;
+        }
+        NavigableSet<String> storedPaths = new TreeSet<>();
+        for (FileVersion file :
+                derivedOutputs.isEmpty() ? List.<FileVersion>of() : namespace.listVersions(CatalogPaths.ROOT)) {
+            storedPaths.add(file.getPath());
+            storedPaths.addAll(file.getMetadata().getRetiredPathsList());
+        }
+        Set<String> listedPaths = new HashSet<>();
+        return derivedOutputs.reversed().stream()
+                .filter(output -> listedPaths.add(output.getOutputPath()))
+                .filter(output -> output.getOutputPath().startsWith(RecoveryPaths.PREFIX)
+                        || CatalogPaths.isOverlappingAny(output.getOutputPath(), storedPaths))
+                .toList()
+                .reversed();
     }
 
     private void taintOutput(StoredJob job) {

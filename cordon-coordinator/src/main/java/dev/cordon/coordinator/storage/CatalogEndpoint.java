@@ -52,6 +52,7 @@ import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.run.Runs;
+import dev.cordon.protocol.transport.Delegations;
 import dev.cordon.protocol.transport.GuardedService;
 import dev.cordon.protocol.transport.Identity;
 import dev.cordon.storage.BlobClient;
@@ -70,16 +71,20 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
     private final ReplicatedCatalog catalog;
     private final StorageManager manager;
     private final AccessLog accessLog;
+    private final Delegations delegations;
 
-    private CatalogEndpoint(ReplicatedCatalog catalog, StorageManager manager, AccessLog accessLog) {
+    private CatalogEndpoint(
+            ReplicatedCatalog catalog, StorageManager manager, AccessLog accessLog, Delegations delegations) {
         this.catalog = catalog;
         this.manager = manager;
         this.accessLog = accessLog;
+        this.delegations = delegations;
     }
 
-    static GuardedService createService(ReplicatedCatalog catalog, StorageManager manager, AccessLog accessLog) {
+    static GuardedService createService(
+            ReplicatedCatalog catalog, StorageManager manager, AccessLog accessLog, Delegations delegations) {
         return GuardedService.allow(
-                        new CatalogEndpoint(catalog, manager, accessLog),
+                        new CatalogEndpoint(catalog, manager, accessLog, delegations),
                         Role.TRUSTED_WORKER,
                         Role.ADMINISTRATOR,
                         Role.ANALYST)
@@ -323,6 +328,9 @@ final class CatalogEndpoint extends CatalogServiceGrpc.CatalogServiceImplBase {
                                 catalog.read(Catalog::listRuns).join(),
                                 run -> run.toBuilder()
                                         .setSilentMillis(manager.getCatalogMillis() - run.getUpdatedCatalogMillis())
+                                        .setHasInvalidDelegation(run.hasDelegation()
+                                                && !run.getEnded()
+                                                && !delegations.isValid(run.getDelegation()))
                                         .build()))
                         .setNowMillis(System.currentTimeMillis())
                         .build());

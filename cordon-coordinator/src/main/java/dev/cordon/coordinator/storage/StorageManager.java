@@ -10,6 +10,7 @@ import dev.cordon.protocol.cataloglog.LogRecord;
 import dev.cordon.protocol.cataloglog.SnapshotHeader;
 import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.Role;
+import dev.cordon.protocol.transport.Delegations;
 import dev.cordon.protocol.transport.NodeProcess;
 import io.grpc.Status;
 import java.time.Duration;
@@ -57,7 +58,11 @@ public final class StorageManager {
                 .map(Member::id)
                 .toList();
         StorageManager manager = new StorageManager(catalog, workerIds, clock, new ChangeAuditor(catalog, accessLog));
-        context.addService(CatalogEndpoint.createService(catalog, manager, accessLog));
+        context.addService(CatalogEndpoint.createService(
+                catalog,
+                manager,
+                accessLog,
+                new Delegations(context.getTransport().getCredentials())));
         context.addService(ReplicaEndpoint.createService(catalog, manager));
         ScheduledExecutorService executor = Executors.newScheduledThreadPool(
                 3, Thread.ofPlatform().daemon().name("storage-manager").factory());

@@ -272,7 +272,7 @@ class CatalogTest {
 
         assertThat(driver.purgePath("/in").getChangeResult().getDerivedOutputsList())
                 .extracting(DerivedOutput::getOutputPath)
-                .containsExactly("/temporary", "/published", "/second", "/shared/report");
+                .containsExactly("/published", "/second", "/shared/report");
     }
 
     private void runJob(String outputPath, String inputPath) {
@@ -330,7 +330,8 @@ class CatalogTest {
                 driver.submitJob(driver.createJob("/derived", "/new/file"))
                         .getJobReport()
                         .getId(),
-                JOB_STATE_SUCCEEDED);
+                JOB_STATE_SUCCEEDED,
+                driver.createFile("part", ""));
 
         ChangeResult result = driver.purgePath("/new").getChangeResult();
         assertThat(driver.listFilePaths())
@@ -338,8 +339,9 @@ class CatalogTest {
                         "/.cordon/dictionary/contents/bb/0",
                         "/.cordon/dictionary/last-purge",
                         "/.cordon/dictionary/state/added/0000000000000000005-",
-                        "/.cordon/dictionary/state/revision/0000000000000000012-",
-                        "/copy");
+                        "/.cordon/dictionary/state/revision/0000000000000000013-",
+                        "/copy",
+                        "/derived/part");
         assertThat(result.getDerivedOutputsList())
                 .singleElement()
                 .matches(output -> output.getOutputPath().equals("/derived"));

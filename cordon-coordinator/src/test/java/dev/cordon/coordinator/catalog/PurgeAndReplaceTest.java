@@ -67,6 +67,19 @@ class PurgeAndReplaceTest {
     }
 
     @Test
+    void purgeListsNoOutputThatIsErased() {
+        writeFiles("/visits");
+        runJob("/out/first", "/visits", "part");
+        runJob("/out/second", "/out/first/part", "part");
+        runJob("/kept", "/out/second/part", "part");
+
+        assertThat(List.of(purgePath("/out"), purgePath("/visits")))
+                .allSatisfy(result -> assertThat(result.getDerivedOutputsList())
+                        .extracting(DerivedOutput::getOutputPath)
+                        .containsExactly("/kept"));
+    }
+
+    @Test
     void repeatedPurgeListsTheOutputsDerivedUnderAFormerPath() {
         writeFiles("/landing", "/other");
         runJob("/first", "/landing", "part");

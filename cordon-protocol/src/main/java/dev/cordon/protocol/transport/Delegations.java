@@ -80,6 +80,16 @@ public final class Delegations {
         return verified;
     }
 
+    /** Whether a server would accept {@code delegation} now. */
+    public boolean isValid(Delegation delegation) {
+        try {
+            return !credentials.isRevoked(
+                    verifyDelegation(delegation.toByteString()).user());
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
+
     private Verified verifySignature(Delegation delegation)
             throws GeneralSecurityException, InvalidProtocolBufferException {
         if (!(CertificateFactory.getInstance("X.509")

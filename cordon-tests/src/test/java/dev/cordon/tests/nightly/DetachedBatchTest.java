@@ -11,6 +11,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import dev.cordon.protocol.node.Member;
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.node.Role;
 import dev.cordon.protocol.run.Delegation;
@@ -26,6 +27,7 @@ import dev.cordon.tests.TestLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -109,6 +111,60 @@ class DetachedBatchTest {
         waitUntil(() -> cordon.run("purge", "--status").exitStatus() == 0);
         assertThat(cordon.run("batch", "log", "failover").assertSuccess().output())
                 .isEmpty();
+    }
+
+    @Test
+    void drainWaitsForTheRunThatItsWorkerHosts() throws Exception {
+        Gate gate = new Gate(directory.resolve("drain-gate"));
+        gate.close();
+        cordon.run("batch", "--detach", "--run-id=drain", writeManifest("drain", "gate"))
+                .assertSuccess();
+        waitUntil(() -> Files.exists(gate.directory().resolve("reached")));
+        String workerId = WORKER_IDS.stream()
+                .filter(id -> !listBatchProcesses(id).isEmpty())
+                .findFirst()
+                .orElseThrow();
+
+        TestCluster.RunningCommand drain = cordon.startCommand("cluster", "drain", workerId);
+
+        assertThat(drain.result()).failsWithin(Duration.ofSeconds(8));
+        gate.open();
+        assertThat(drain.result().join().assertSuccess().output()).contains("is drained");
+        assertThat(listBatchProcesses(workerId)).isEmpty();
+        cordon.getCluster().killNode(workerId);
+        cordon.getCluster().start();
+        cordon.run("batch", "wait", "drain").assertSuccess();
+    }
+
+    @Test
+    void runOfARevokedCertificateIsNotReportedAsContinuing() throws Exception {
+        ClusterDirectory cluster = new ClusterDirectory(cordon.getCluster().getDirectory());
+        cluster.provisionUser("carol", Role.ANALYST, directory.resolve("carol"));
+        cluster.provisionUser("carol", Role.ANALYST, directory.resolve("carol-again"));
+        Gate gate = new Gate(directory.resolve("revoked-gate"));
+        gate.close();
+        Path manifest = writeManifest("revoked", "gate");
+        cordon.run("batch", "--cluster=carol", "--detach", "--run-id=revoked", manifest)
+                .assertSuccess();
+        waitUntil(() -> Files.exists(gate.directory().resolve("reached")));
+
+        try (Transport revoked = Transport.open(directory.resolve("carol"))) {
+            for (Member member : revoked.getConfig().members()) {
+                Files.writeString(
+                        cluster.getNodeDirectory(member.id()).resolve(NodeConfig.REVOCATION_FILE),
+                        revoked.getCredentials().getIdentity().serialNumber().toString(16));
+            }
+        }
+
+        cordon.run("batch", "wait", "revoked").assertFailure(1, "INTERRUPTED");
+        assertThat(cordon.run("batch", "status", "revoked").output()).contains("was revoked");
+        gate.open();
+        assertThat(cordon.run("batch", "--cluster=carol-again", "--detach", "--run-id=revoked", manifest)
+                        .errors())
+                .doesNotContain("already detached");
+        cordon.run("batch", "wait", "revoked");
+        waitUntil(
+                () -> WORKER_IDS.stream().allMatch(id -> listBatchProcesses(id).isEmpty()));
     }
 
     @Test

@@ -45,8 +45,16 @@ public final class BatchProcesses {
         context.addIncarnationAction(() -> logs.eraseLogs(Long.MAX_VALUE));
         if (System.getenv("CORDON_LAUNCHER") instanceof String launcher) {
             BatchProcesses processes = new BatchProcesses(context.getConfig(), logs, launcher);
-            context.setRunStarter(run ->
-                    Thread.ofPlatform().daemon().name("batch-" + run.getId()).start(() -> processes.superviseRun(run)));
+            context.setRunStarter(run -> {
+                context.getHostedRunIds().add(run.getId());
+                Thread.ofPlatform().daemon().name("batch-" + run.getId()).start(() -> {
+                    try {
+                        processes.superviseRun(run);
+                    } finally {
+                        context.getHostedRunIds().remove(run.getId());
+                    }
+                });
+            });
         }
     }
 

@@ -129,6 +129,7 @@ final class ReplicaMaintenance {
                 .setBoundMillis(binding.getBoundMillis())
                 .setHasLostDisk(!readFailure.isEmpty())
                 .setHasOtherCatalog(binding.hasOtherCatalog())
+                .addAllHostedRunIds(context.getHostedRunIds().elementSet())
                 .build();
     }
 
