@@ -23,6 +23,7 @@ final class CleanFields {
     /** The first 16 bytes; the signature; and the tail's offset, the condition's number and the tag. */
     private static final int SLOT_WORDS = 4;
 
+    private static final int ENTRY_KIND = 2;
     private static final int TAG_BITS = 12;
     private static final int CONDITION_BITS = 20;
 
@@ -56,26 +57,33 @@ final class CleanFields {
         return record.getFieldLength(field) <= MAX_FIELD_BYTES;
     }
 
+    /** The other methods take this for what, besides its bytes, a field's search depends on. */
+    static int getKind(boolean isPublic, boolean isEntry) {
+        return (isPublic ? 1 : 0) | (isEntry ? ENTRY_KIND : 0);
+    }
+
     /** Hashes the fields of {@code record}, and loads their slots together, so that the cache misses overlap. */
-    void prefetchFields(RecordParser record, boolean[] isPublic) {
-        if (hashes.length != isPublic.length) {
-            hashes = new long[isPublic.length];
+    void prefetchFields(RecordParser record, int[] kinds) {
+        if (hashes.length != kinds.length) {
+            hashes = new long[kinds.length];
         }
         byte[] data = record.getFieldData();
         for (int field = 0; field < hashes.length; field++) {
             int start = record.getFieldStart(field);
             int length = record.getFieldLength(field);
-            hashes[field] = length > MAX_FIELD_BYTES ? 0 : hashField(data, start, start + length, isPublic[field]);
+            hashes[field] = length > MAX_FIELD_BYTES ? 0 : hashField(data, start, start + length, kinds[field]);
         }
         long sum = 0;
         for (long hash : hashes) {
-            sum += slots[getHomeSlot(hash) + 3];
+            // A slot may span two cache lines, and the field may be in the next slot.
+            int slot = getHomeSlot(hash);
+            sum += slots[slot] + slots[(slot + 2 * SLOT_WORDS - 1) & (slots.length - 1)];
         }
         prefetchedSum = sum;
     }
 
-    private static long hashField(byte[] data, int start, int end, boolean isPublic) {
-        long hash = hashWord(computeTag(end - start, isPublic), readWord(data, start, end));
+    private static long hashField(byte[] data, int start, int end, int kind) {
+        long hash = hashWord(computeTag(end - start, kind), readWord(data, start, end));
         for (int position = start + Long.BYTES; position < end; position += Long.BYTES) {
             hash = hashWord(hash, readWord(data, position, end));
         }
@@ -87,18 +95,17 @@ final class CleanFields {
     }
 
     /**
-     * Selects a {@link #isCacheable cacheable} field for the getters, and returns whether it is cached.
-     *
-     * @param isPrefetched whether {@code record} is that of the last {@link #prefetchFields}
+     * Selects a {@link #isCacheable cacheable} field for the getters, and returns whether it is cached. Unless the field is an entry,
+     * {@code record} is that of the last {@link #prefetchFields}.
      */
-    boolean selectField(RecordParser record, int field, boolean isPublic, boolean isPrefetched) {
+    boolean selectField(RecordParser record, int field, int kind) {
         byte[] data = record.getFieldData();
         int start = record.getFieldStart(field);
         int end = start + record.getFieldLength(field);
-        long tag = computeTag(end - start, isPublic);
+        long tag = computeTag(end - start, kind);
         long first = readWord(data, start, end);
         long second = readWord(data, Math.min(start + Long.BYTES, end), end);
-        long hash = isPrefetched ? hashes[field] : hashField(data, start, end, isPublic);
+        long hash = kind < ENTRY_KIND ? hashes[field] : hashField(data, start, end, kind);
         long[] table = slots;
         for (int slot = getHomeSlot(hash); ; slot = (slot + SLOT_WORDS) & (table.length - 1)) {
             long state = table[slot + 3];
@@ -116,8 +123,8 @@ final class CleanFields {
         return Arrays.equals(tails, offset, offset + end - start - HEAD_BYTES, data, start + HEAD_BYTES, end);
     }
 
-    private static long computeTag(int length, boolean isPublic) {
-        return 2L * length + (isPublic ? 2 : 1);
+    private static long computeTag(int length, int kind) {
+        return 4L * (length + 1) + kind;
     }
 
     private static long hashWord(long hash, long word) {
@@ -137,7 +144,7 @@ final class CleanFields {
     }
 
     /** Caches the selected field, with the {@code signature} of all its spellings. */
-    void addField(RecordParser record, int field, boolean isPublic, long signature, @Nullable Condition condition) {
+    void addField(RecordParser record, int field, int kind, long signature, @Nullable Condition condition) {
         byte[] data = record.getFieldData();
         int start = record.getFieldStart(field);
         int end = start + record.getFieldLength(field);
@@ -152,7 +159,7 @@ final class CleanFields {
         slots[selectedSlot + 2] = signature;
         slots[selectedSlot + 3] = (long) tailsSize << (CONDITION_BITS + TAG_BITS)
                 | conditionNumber << TAG_BITS
-                | computeTag(end - start, isPublic);
+                | computeTag(end - start, kind);
         if (end - start > HEAD_BYTES) {
             if (tailsSize + MAX_FIELD_BYTES > tails.length) {
                 tails = Arrays.copyOf(tails, 2 * tails.length);

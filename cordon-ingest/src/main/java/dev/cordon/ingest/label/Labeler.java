@@ -52,7 +52,7 @@ public final class Labeler {
     private final Map<Match, Integer> fieldCountsByMatch = new HashMap<>();
     private final int[] withheldFields;
     private final boolean[] isWithheld;
-    private final boolean[] isPublic;
+    private final int[] fieldKinds;
     private final @Nullable WithholdingReason[] reasons;
     private final int minimumWeight;
     private final long[] keptPositions;
@@ -76,10 +76,9 @@ public final class Labeler {
         withheldFields = new int[schema.getColumnCount()];
         reasons = new WithholdingReason[schema.getColumnCount()];
         isWithheld = new boolean[schema.getColumnCount()];
-        isPublic = new boolean[schema.getColumnCount()];
-        for (int index = 0; index < isPublic.length; index++) {
-            isPublic[index] = schema.getColumn(index).isPublic();
-        }
+        fieldKinds = IntStream.range(0, schema.getColumnCount())
+                .map(index -> CleanFields.getKind(schema.getColumn(index).isPublic(), false))
+                .toArray();
         minimumWeight = IntStream.range(0, schema.getColumnCount())
                 .mapToObj(schema::getColumn)
                 .mapToInt(column -> column.isSensitive() ? SENSITIVE_FIELD_WEIGHT : 0)
@@ -145,7 +144,7 @@ public final class Labeler {
             addExcludedRecord(length, exclusion != null ? exclusion : Exclusion.IRREGULAR_JSON);
             return;
         }
-        cleanFields.prefetchFields(record, isPublic);
+        cleanFields.prefetchFields(record, fieldKinds);
         collectOwnValues();
         findReasons();
         int withheldCount = 0;
@@ -272,12 +271,13 @@ public final class Labeler {
 
     private @Nullable WithholdingReason findReason(RecordParser fields, int index, int columnIndex) {
         Schema.Column column = schema.getColumn(columnIndex);
+        int kind = CleanFields.getKind(column.isPublic(), !fields.equals(record));
         if (!CleanFields.isCacheable(fields, index)
-                || !cleanFields.selectField(fields, index, column.isPublic(), fields == record)
+                || !cleanFields.selectField(fields, index, kind)
                 || (cleanFields.getCondition() instanceof CleanFields.Condition condition
                         && ((condition.columnIndex() >= 0 && condition.columnIndex() != columnIndex)
                                 || matcher.hasOwnValue(subject, condition.ownKeys())))) {
-            return searchField(fields, index, columnIndex);
+            return searchField(fields, index, columnIndex, kind);
         }
         return ownValues.mayOccurIn(cleanFields.getSignature(), column.isPublic())
                 ? searchOwnValues(fields, index, column)
@@ -285,16 +285,17 @@ public final class Labeler {
     }
 
     private @Nullable WithholdingReason searchOwnValues(RecordParser fields, int index, Schema.Column column) {
+        boolean hasOtherSpellings = OwnValues.hasSeveralSpellings(cleanFields.getSignature());
         text.setText(fields, index);
         do {
             if (ownValues.occursIn(text, column.isPublic())) {
                 return WithholdingReason.OWN_RECORD;
             }
-        } while (text.decodeEscapes());
+        } while (hasOtherSpellings && text.decodeEscapes());
         return null;
     }
 
-    private @Nullable WithholdingReason searchField(RecordParser fields, int index, int columnIndex) {
+    private @Nullable WithholdingReason searchField(RecordParser fields, int index, int columnIndex, int kind) {
         Schema.Column column = schema.getColumn(columnIndex);
         ValueMatcher.Scope scope = column.isPublic() || schema.isNullMarker(fields, index)
                 ? ValueMatcher.Scope.PUBLIC
@@ -329,7 +330,7 @@ public final class Labeler {
             CleanFields.Condition condition = ownKeys.length > 0 || matcher.dependsOnColumn()
                     ? new CleanFields.Condition(matcher.dependsOnColumn() ? columnIndex : -1, ownKeys)
                     : null;
-            cleanFields.addField(fields, index, column.isPublic(), signature, condition);
+            cleanFields.addField(fields, index, kind, signature, condition);
         }
         return null;
     }
@@ -341,7 +342,10 @@ public final class Labeler {
     private boolean matchesPattern(RecordParser fields, int index) {
         String spelling = text.isDecoded() ? text.getSpelling() : fields.getFieldText(index);
         return matchesPattern(spelling, text.isAscii())
-                || (!text.isAscii() && matchesPattern(Folding.foldUnicode(spelling), false));
+                || (!text.isAscii()
+                        && Folding.foldUnicode(spelling) instanceof String folded
+                        && !folded.equals(spelling)
+                        && matchesPattern(folded, false));
     }
 
     private boolean matchesPattern(String spelling, boolean isAscii) {

@@ -14,7 +14,10 @@ import java.util.function.Function;
 /** The labeled values of one record, behind a filter of their first three bytes. */
 final class OwnValues {
     /** In a signature, stands for a number that may hold another or be held by one. */
-    private static final long LONG_NUMBER_BIT = 1 << 4;
+    private static final long LONG_NUMBER_BIT = 1 << 5;
+
+    /** In a text's signature, shows that it has more than one spelling. */
+    private static final long DECODED_BIT = 1 << 4;
 
     /** The lowest bits of a signature hold the text's length, up to this. */
     private static final int MAX_SIGNATURE_LENGTH = 15;
@@ -33,6 +36,9 @@ final class OwnValues {
             new PrefixIndex<>(Value::bytes, Comparator.comparing(Value::publicFields));
     private final PrefixIndex<byte[]> longNumbers = new PrefixIndex<>(Function.identity(), (_, _) -> 0);
     private final long[] filter = new long[(1 << FILTER_BITS) / Long.SIZE];
+
+    /** As {@link #filter}, for the values that count in a public field. */
+    private final long[] publicFilter = new long[filter.length];
 
     /** By a text's length: the bits of the values that are no longer. */
     private final long[] signatures = new long[MAX_SIGNATURE_LENGTH + 1];
@@ -108,6 +114,7 @@ final class OwnValues {
         values.clear();
         longNumbers.clear();
         Arrays.fill(filter, 0);
+        Arrays.fill(publicFilter, 0);
         Arrays.fill(signatures, 0);
         Arrays.fill(publicSignatures, 0);
         hasShortValue = false;
@@ -164,6 +171,7 @@ final class OwnValues {
         values.addElement(new Value(bytes, publicFields));
         int bit = getFilterBit(ByteSearch.readWord(bytes, 0, bytes.length), Math.min(bytes.length, PREFIX_LENGTH));
         filter[bit >> 6] |= 1L << bit;
+        publicFilter[bit >> 6] |= publicFields == PublicFields.NONE ? 0 : 1L << bit;
         hasShortValue |= bytes.length < PREFIX_LENGTH;
         long bits = getSignatureBit(bit, bytes.length);
         boolean isLongNumber = bytes.length >= NormalizedText.IDENTIFIER_DIGITS && isNumber;
@@ -196,8 +204,13 @@ final class OwnValues {
             bits |= text.isPadded(token) ? computeSignatureBits(text, token, text.getUnpaddedStart(token)) : 0;
         }
         return bits
+                | (text.isDecoded() ? DECODED_BIT : 0)
                 | (signature & ~MAX_SIGNATURE_LENGTH)
                 | Math.clamp(text.getLength(), (int) signature & MAX_SIGNATURE_LENGTH, MAX_SIGNATURE_LENGTH);
+    }
+
+    static boolean hasSeveralSpellings(long signature) {
+        return (signature & DECODED_BIT) != 0;
     }
 
     /** A value that is shorter than a prefix ends with a token. */
@@ -220,7 +233,8 @@ final class OwnValues {
         if (signatures[Math.min(text.getLength(), MAX_SIGNATURE_LENGTH)] == 0) {
             return false;
         }
-        for (int token = findCandidate(text, 0); token < text.getTokenCount(); token = findCandidate(text, token + 1)) {
+        long[] bits = isPublic ? publicFilter : filter;
+        for (int token = findCandidate(text, 0, bits); token < text.getTokenCount(); token = findCandidate(text, token + 1, bits)) {
             if (occursAt(text, token, isPublic)) {
                 return true;
             }
@@ -238,18 +252,18 @@ final class OwnValues {
     }
 
     /** The first token from {@code firstToken} on at which a value may start, or the number of tokens. */
-    private int findCandidate(NormalizedText text, int firstToken) {
+    private int findCandidate(NormalizedText text, int firstToken, long[] bits) {
         int token = firstToken;
-        while (token < text.getTokenCount() && !mayStartAt(text, text.getTokenStart(token))) {
+        while (token < text.getTokenCount() && !mayStartAt(text, text.getTokenStart(token), bits)) {
             token++;
         }
         return token;
     }
 
-    private boolean mayStartAt(NormalizedText text, int start) {
+    private boolean mayStartAt(NormalizedText text, int start, long[] bits) {
         long window = text.getWindow(start);
-        return hasFilterBit(window, PREFIX_LENGTH)
-                || (hasShortValue && (hasFilterBit(window, 1) || hasFilterBit(window, 2)));
+        return hasFilterBit(bits, window, PREFIX_LENGTH)
+                || (hasShortValue && (hasFilterBit(bits, window, 1) || hasFilterBit(bits, window, 2)));
     }
 
     private boolean occursAt(NormalizedText text, int token, boolean isPublic) {
@@ -264,7 +278,7 @@ final class OwnValues {
 
     private boolean occursUnpaddedAt(NormalizedText text, int token, boolean isPublic) {
         int start = text.getUnpaddedStart(token);
-        return mayStartAt(text, start)
+        return mayStartAt(text, start, isPublic ? publicFilter : filter)
                 && values.anyMatch(
                         text.getBytes(),
                         start,
@@ -279,7 +293,7 @@ final class OwnValues {
             return false;
         }
         for (int start = text.getTokenStart(firstToken); start <= end - NormalizedText.IDENTIFIER_DIGITS; start++) {
-            if (hasFilterBit(text.getWindow(start), PREFIX_LENGTH)
+            if (hasFilterBit(filter, text.getWindow(start), PREFIX_LENGTH)
                     && startsWithLongNumber(text.getBytes(), start, end)) {
                 return true;
             }
@@ -295,9 +309,9 @@ final class OwnValues {
                 number -> Arrays.equals(digits, start, Math.min(end, start + number.length), number, 0, number.length));
     }
 
-    private boolean hasFilterBit(long window, int length) {
+    private static boolean hasFilterBit(long[] bits, long window, int length) {
         int bit = getFilterBit(window, length);
-        return (filter[bit >> 6] & (1L << bit)) != 0;
+        return (bits[bit >> 6] & (1L << bit)) != 0;
     }
 
     /** The bit of the first {@code length} bytes of {@code window}. */
@@ -305,10 +319,10 @@ final class OwnValues {
         return (((int) window & ((1 << (Byte.SIZE * length)) - 1)) * 0x9E3779B1) >>> (Integer.SIZE - FILTER_BITS);
     }
 
-    /** The short values, which few records have, take the 11 bits above {@link #LONG_NUMBER_BIT}, and the others the highest 48. */
+    /** The short values, which few records have, take the 10 bits above {@link #LONG_NUMBER_BIT}, and the others the highest 48. */
     private static long getSignatureBit(int filterBit, int length) {
         return length < PREFIX_LENGTH
-                ? LONG_NUMBER_BIT << 1 << (filterBit * 11 >> FILTER_BITS)
+                ? LONG_NUMBER_BIT << 1 << (filterBit * 10 >> FILTER_BITS)
                 : Long.MIN_VALUE >>> (filterBit * 48 >> FILTER_BITS);
     }
 }

@@ -9,6 +9,7 @@ public final class ByteSearch {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = ONES << 7;
+    private static final int SHORT_FIELD_BYTES = 32;
 
     private ByteSearch() {}
 
@@ -61,13 +62,14 @@ public final class ByteSearch {
 
     /** The first quote, line terminator or ASCII {@code delimiter}. */
     static int findFieldEnd(byte[] bytes, int start, int end, int delimiter) {
-        if (start <= end - Long.BYTES) {
-            long matches = matchAny((long) LONGS.get(bytes, start), delimiter, '"', '\n', '\r');
+        int index = start;
+        for (int last = Math.min(start + SHORT_FIELD_BYTES, end - Long.BYTES); index <= last; index += Long.BYTES) {
+            long matches = matchAny((long) LONGS.get(bytes, index), delimiter, '"', '\n', '\r');
             if (matches != 0) {
-                return start + (Long.numberOfTrailingZeros(matches) >> 3);
+                return index + (Long.numberOfTrailingZeros(matches) >> 3);
             }
         }
-        return findAny(bytes, skipPlainText(bytes, start, end, delimiter * ONES), end, delimiter, '"', '\n', '\r');
+        return findAny(bytes, skipPlainText(bytes, index, end, delimiter * ONES), end, delimiter, '"', '\n', '\r');
     }
 
     /** Skips blocks of 32 bytes without a quote, a control character or the byte of {@code delimiters}. */

@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No filter or cache of a search rejects a text that its rule matches. */
 class SearchPrefilterTest {
@@ -63,6 +65,28 @@ class SearchPrefilterTest {
             }
         }
         assertThat(matchCount).isBetween(5_000, 60_000);
+    }
+
+    /** Each filler word has the markers of a labeled text, so that the value is sought among many marked tokens. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "s", "es", " es", "e s"})
+    void markedTokensHideNoValue(String suffix) {
+        String filler = "abcdefgh ".repeat(20);
+        for (String words : generateTexts(400, 14, "a|bb|cccc|dddddddd| | ")) {
+            String value = "quil" + words + "ox";
+            EntrySet dictionary = new EntrySet();
+            for (String labeled : List.of(value, filler + filler + filler)) {
+                text.setValue(labeled);
+                ValueMatcher.addEntries(text, 0, text.getTokenCount(), Entries.VALUE, dictionary::addEntry);
+            }
+            ValueMatcher matcher = new ValueMatcher(dictionary, new AbsentPrefixes());
+
+            setText(filler + value + suffix + " " + filler);
+            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0)).as(value).isNotNull();
+            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0)).as(value).isNotNull();
+            setText(filler + value + "y " + filler);
+            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0)).as(value).isNull();
+        }
     }
 
     @Test

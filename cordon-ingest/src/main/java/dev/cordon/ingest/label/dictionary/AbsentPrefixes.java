@@ -4,7 +4,7 @@ import dev.cordon.ingest.label.text.NormalizedText;
 import java.util.Arrays;
 
 /**
- * A direct-mapped cache of the token starts at which one dictionary has no value and no marker. A key holds all that the first
+ * A direct-mapped cache of the token starts at which one dictionary has no short value. A key holds all that the first
  * probes from a token depend on, so a hit is exact. The table stays in the processor's cache whatever the dictionary's size.
  *
  * <pre>
@@ -12,6 +12,7 @@ import java.util.Arrays;
  * bits 53-49  whether a token ends after 1 to 5 of them
  * bits 55-54  whether one ends with an s after 6 or 7 bytes, so that its singular is short
  * bits 57-56  the scope, which is never 0
+ * bit  63     not of the key: whether the six bytes have a marker
  * </pre>
  */
 public final class AbsentPrefixes {
@@ -22,40 +23,38 @@ public final class AbsentPrefixes {
 
     private final long[] slots = new long[1 << SLOT_BITS];
 
-    /** The tokens that {@link #findUnknownTokens} has selected. */
-    private int[] tokens = new int[64];
+    /** By token. */
+    private long[] keys = new long[64];
 
-    private long[] keys = new long[tokens.length];
-    private long[] cachedKeys = new long[tokens.length];
-    private int count;
+    private long[] entries = new long[keys.length];
+    private int[] unknownTokens = new int[keys.length];
+    private int unknownCount;
 
     public void clear() {
         Arrays.fill(slots, 0);
     }
 
-    /**
-     * Selects the tokens of {@code text} that are not cached, and returns their number. No branch depends on a token, and no
-     * load of a slot on another.
-     */
-    int findUnknownTokens(NormalizedText text, boolean isPublic) {
+    /** Adds the tokens of {@code text} that are not cached. No branch depends on a token, and no load of a slot on another. */
+    void listUnknownTokens(NormalizedText text, boolean isPublic, MarkedTokens unknown) {
         int tokenCount = text.getTokenCount();
-        if (tokens.length < tokenCount) {
-            tokens = new int[tokenCount * 3 / 2];
-            keys = new long[tokens.length];
-            cachedKeys = new long[tokens.length];
+        if (keys.length < tokenCount) {
+            keys = new long[tokenCount * 3 / 2];
+            entries = new long[keys.length];
+            unknownTokens = new int[keys.length];
         }
         computeKeys(text, (isPublic ? 1L : 2L) << SCOPE_SHIFT);
         for (int token = 0; token < tokenCount; token++) {
-            cachedKeys[token] = slots[getSlot(keys[token])];
+            entries[token] = slots[getSlot(keys[token])];
         }
-        int unknownCount = 0;
+        int count = 0;
         for (int token = 0; token < tokenCount; token++) {
-            long difference = cachedKeys[token] ^ keys[token];
-            tokens[unknownCount] = token;
-            unknownCount += (int) ((difference | -difference) >>> 63);
+            unknownTokens[count] = token;
+            count += (int) (-((entries[token] & Long.MAX_VALUE) ^ keys[token]) >>> 63);
         }
-        count = unknownCount;
-        return unknownCount;
+        unknownCount = count;
+        for (int index = 0; index < count; index++) {
+            unknown.addToken(unknownTokens[index], 1);
+        }
     }
 
     private void computeKeys(NormalizedText text, long scopeBits) {
@@ -76,26 +75,29 @@ public final class AbsentPrefixes {
         return ((((int) (window >>> (Byte.SIZE * index)) & 0xFF) ^ 's') - 1) >>> 31;
     }
 
-    /** The selected tokens, ascending by {@code index}. */
-    int getToken(int index) {
-        return tokens[index];
-    }
-
-    /** Caches the selected tokens, except those with a probe that the dictionary's filter has passed. */
-    void addTokens(Probes values, Probes markers) {
-        for (int index = 0, value = 0, marker = 0; index < count; index++) {
-            int token = getToken(index);
-            int passedCount = value + marker;
+    /**
+     * Caches the unknown tokens that have none of {@code values}, and adds the cached tokens with a marker to {@code marked}.
+     *
+     * @param values the probes of the unknown tokens that the dictionary's filter has passed
+     * @param marked the unknown tokens whose markers it has passed
+     */
+    void mergeTokens(NormalizedText text, Probes values, MarkedTokens marked) {
+        for (int index = 0, value = 0, marker = 0; index < unknownCount; index++) {
+            int token = unknownTokens[index];
+            boolean isMarked = marker < marked.getCount() && marked.getToken(marker) == token;
+            marker += isMarked ? 1 : 0;
+            entries[token] = keys[token] | (isMarked ? Long.MIN_VALUE : 0);
+            int firstValue = value;
             while (value < values.getSize() && values.getFirstToken(value) == token) {
                 value++;
             }
-            if (marker < markers.getSize() && markers.getFirstToken(marker) == token) {
-                marker++;
+            if (value == firstValue) {
+                slots[getSlot(keys[token])] = entries[token];
             }
-            if (value + marker == passedCount) {
-                long key = keys[token];
-                slots[getSlot(key)] = key;
-            }
+        }
+        marked.clear(text);
+        for (int token = 0; token < text.getTokenCount(); token++) {
+            marked.addToken(token, (int) (entries[token] >>> 63));
         }
     }
 

@@ -10,7 +10,6 @@ final class Probes {
     private long[] filterWords = new long[keys.length];
     private int size;
 
-    /** Leaves the elements readable until they are overwritten, so that the list can be rewritten in order. */
     void clear() {
         size = 0;
     }

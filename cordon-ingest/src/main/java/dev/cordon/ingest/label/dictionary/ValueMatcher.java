@@ -72,8 +72,7 @@ public final class ValueMatcher {
     private final boolean hasFirstReleaseEntries;
     private final Probes values = new Probes();
 
-    /** The end token of each is the first that the marker's prefix does not pass. */
-    private final Probes markers = new Probes();
+    private final MarkedTokens marked = new MarkedTokens();
 
     /** The words of the text that are someone's own values, and so may be those of a name. */
     private final List<Word> words = new ArrayList<>();
@@ -189,17 +188,16 @@ public final class ValueMatcher {
         }
         addFirstProbes();
         for (int prefix = DISTINCTIVE_LENGTH; !matchesValues(); prefix *= 2) {
-            int markedCount = markers.getSize();
-            if (markedCount == 0) {
+            if (marked.getCount() == 0) {
                 return matchesName() ? reason : findEmbeddedIdentifier();
             }
             values.clear();
-            markers.clear();
-            for (int index = 0; index < markedCount; index++) {
-                addLongProbes(markers.getFirstToken(index), markers.getEndToken(index), 2 * prefix);
+            int candidateCount = marked.findCandidates(text, dictionary, prefix);
+            for (int index = 0; index < candidateCount; index++) {
+                addLongProbes(marked.getCandidate(index), prefix);
             }
             values.retainCandidates(dictionary);
-            markers.retainCandidates(dictionary);
+            marked.retainMarked(text, dictionary, 2 * prefix);
         }
         return reason;
     }
@@ -221,16 +219,22 @@ public final class ValueMatcher {
     /** Sets the probes to those short values and first markers of all tokens that pass the dictionary's filter. */
     private void addFirstProbes() {
         values.clear();
-        markers.clear();
+        marked.clear(text);
         AbsentPrefixes cache = isInField() ? absentPrefixes : null;
-        int count = cache == null ? text.getTokenCount() : cache.findUnknownTokens(text, scope == Scope.PUBLIC);
-        for (int index = 0; index < count; index++) {
-            addShortProbes(cache == null ? index : cache.getToken(index));
+        if (cache != null) {
+            cache.listUnknownTokens(text, scope == Scope.PUBLIC, marked);
+        } else {
+            for (int token = 0; token < text.getTokenCount(); token++) {
+                marked.addToken(token, 1);
+            }
+        }
+        for (int index = 0; index < marked.getCount(); index++) {
+            addShortProbes(marked.getToken(index));
         }
         values.retainCandidates(dictionary);
-        markers.retainCandidates(dictionary);
+        marked.retainMarked(text, dictionary, DISTINCTIVE_LENGTH);
         if (cache != null) {
-            cache.addTokens(values, markers);
+            cache.mergeTokens(text, values, marked);
         }
     }
 
@@ -284,7 +288,6 @@ public final class ValueMatcher {
             int size = text.getTokenStart(end) - start;
             addStemProbes(token, end, 0, DISTINCTIVE_LENGTH);
             if (size >= DISTINCTIVE_LENGTH) {
-                markers.addProbe(text.computeMarkerKey(start, DISTINCTIVE_LENGTH), token, end);
                 return;
             }
             skipsAmounts = skipsAmounts && text.isNumber(end - 1);
@@ -294,14 +297,13 @@ public final class ValueMatcher {
         }
     }
 
-    /** Adds the values from {@code token} that are shorter than {@code nextPrefix}, and the marker of that prefix. */
-    private void addLongProbes(int token, int firstEnd, int nextPrefix) {
+    /** Adds the values from {@code token} that have at least {@code prefix} bytes, and fewer than twice as many. */
+    private void addLongProbes(int token, int prefix) {
         int start = text.getTokenStart(token);
-        for (int end = firstEnd; end <= text.getTokenCount(); end++) {
+        for (int end = text.findToken(start + prefix - 1) + 1; end <= text.getTokenCount(); end++) {
             int size = text.getTokenStart(end) - start;
-            addStemProbes(token, end, nextPrefix / 2, nextPrefix);
-            if (size >= nextPrefix) {
-                markers.addProbe(text.computeMarkerKey(start, nextPrefix), token, end);
+            addStemProbes(token, end, prefix, 2 * prefix);
+            if (size >= 2 * prefix) {
                 return;
             }
             values.addProbe(text.computeKey(start, size), token, end);

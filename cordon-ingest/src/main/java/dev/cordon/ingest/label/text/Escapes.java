@@ -212,11 +212,12 @@ public final class Escapes {
             int codePoint = ' ';
             for (; index < composed.length(); index += Character.charCount(codePoint)) {
                 // String.toLowerCase takes quadratic time in the number of letters that expand.
-                codePoint = Character.toLowerCase(composed.codePointAt(index));
+                codePoint = composed.codePointAt(index);
+                codePoint = codePoint < 0x80 ? codePoint : Character.toLowerCase(codePoint);
                 if (AsciiClasses.isLetter(codePoint)) {
-                    masked.append((char) codePoint);
+                    masked.append((char) (codePoint | ' '));
                     plainCount++;
-                } else if (isLost(codePoint) || Character.isLetter(codePoint)) {
+                } else if (isLost(codePoint) || (codePoint >= 0x80 && Character.isLetter(codePoint))) {
                     masked.appendCodePoint(codePoint);
                 } else {
                     break;

@@ -510,6 +510,17 @@ public final class NormalizedText extends TokenBuffer {
         return hashRange(start, count, 0);
     }
 
+    /** As {@link #computeKey(int, int)}. Below 24 bytes, its branches depend only on {@code minCount}, which is at most {@code count}. */
+    public long computeKey(int start, int count, int minCount) {
+        if (count >= (minCount & -Long.BYTES) + 2 * Long.BYTES) {
+            return computeKey(start, count);
+        }
+        long hash = hashWords(start, minCount, count);
+        long longerHash = Entries.mix(hash ^ getWindow(start + (minCount & -Long.BYTES)));
+        long isLonger = (minCount >> 3) - (count >> 3);
+        return finishHash(hash ^ ((hash ^ longerHash) & isLonger), start + (count & -Long.BYTES), count);
+    }
+
     /** The key of {@code count} bytes from {@code start}, as the prefix of a value. */
     public long computeMarkerKey(int start, int count) {
         return hashRange(start, count, MARKER_SALT);
@@ -521,12 +532,19 @@ public final class NormalizedText extends TokenBuffer {
     }
 
     private long hashRange(int start, int count, int salt) {
-        long hash = (count | salt) * 0x9E3779B97F4A7C15L;
-        int position = start;
-        for (; position <= start + count - Long.BYTES; position += Long.BYTES) {
-            hash = Entries.mix(hash ^ (long) LONGS.get(bytes, position));
+        return finishHash(hashWords(start, count, count | salt), start + (count & -Long.BYTES), count);
+    }
+
+    /** Hashes the whole words among {@code count} bytes. Most keys have at most one, and enter no loop. */
+    private long hashWords(int start, int count, int seed) {
+        long hash = seed * 0x9E3779B97F4A7C15L;
+        if (count >= Long.BYTES) {
+            hash = Entries.mix(hash ^ getWindow(start));
         }
-        return finishHash(hash, position, count);
+        for (int position = start + Long.BYTES; position <= start + count - Long.BYTES; position += Long.BYTES) {
+            hash = Entries.mix(hash ^ getWindow(position));
+        }
+        return hash;
     }
 
     /** Apart from {@link #hashRange}, so that both are within the workers' limit for inlining. */

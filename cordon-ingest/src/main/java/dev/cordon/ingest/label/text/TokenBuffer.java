@@ -92,9 +92,10 @@ public abstract sealed class TokenBuffer permits NormalizedText {
         long lowerBits = 0;
         long allBits = 0;
         long symbols = 0;
+        boolean isFull = end - start == Long.SIZE;
         char lastSymbol = splitsCamelCase ? '&' : ',';
         for (int shift = 0; shift < end - start; shift += Long.BYTES) {
-            long word = readWord(text, start + shift, end);
+            long word = isFull ? (long) LONGS.get(text, start + shift) : readWord(text, start + shift, end);
             long lowerCase = word | (0x20 * ONES);
             long letterBytes = matchRange(lowerCase, 'a', 'z');
             long digitBytes = matchRange(word, '0', '9');
