@@ -179,7 +179,8 @@ final class OwnValues {
             longNumbers.addElement(bytes);
             bits |= LONG_NUMBER_BIT;
         }
-        long publicBits = publicFields == PublicFields.NONE ? 0 : bits;
+        // Within a longer number, every long number counts.
+        long publicBits = publicFields == PublicFields.NONE ? bits & LONG_NUMBER_BIT : bits;
         for (int length = Math.min(bytes.length, MAX_SIGNATURE_LENGTH); length <= MAX_SIGNATURE_LENGTH; length++) {
             signatures[length] |= bits;
             publicSignatures[length] |= publicBits;
@@ -234,7 +235,9 @@ final class OwnValues {
             return false;
         }
         long[] bits = isPublic ? publicFilter : filter;
-        for (int token = findCandidate(text, 0, bits); token < text.getTokenCount(); token = findCandidate(text, token + 1, bits)) {
+        for (int token = findCandidate(text, 0, bits);
+                token < text.getTokenCount();
+                token = findCandidate(text, token + 1, bits)) {
             if (occursAt(text, token, isPublic)) {
                 return true;
             }

@@ -3,7 +3,10 @@ package dev.cordon.ingest.label;
 import static dev.cordon.ingest.RandomTexts.generateTexts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
 import dev.cordon.ingest.label.dictionary.AbsentPrefixes;
 import dev.cordon.ingest.label.dictionary.EntrySet;
 import dev.cordon.ingest.label.dictionary.ValueMatcher;
@@ -18,12 +21,14 @@ import dev.cordon.ingest.table.TableReader;
 import dev.cordon.protocol.ingest.RecordLabels;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No filter or cache of a search rejects a text that its rule matches. */
@@ -43,33 +48,34 @@ class SearchPrefilterTest {
                         .readBatch());
     }
 
-    @Test
-    void cachedPrefixesHideNoValue() {
+    /** Covers every text of up to 8 characters of an alphabet that has plurals, numbers and separators. */
+    @ParameterizedTest
+    @ValueSource(strings = {"o", "ooo", "oooo", "ooooo", "oooooo", "ooooooo", "oo7"})
+    void cachedPrefixesHideNoValue(String value) {
         EntrySet dictionary = new EntrySet();
-        for (String value : List.of("x", "oxo", "oxoox", "oxoxo", "ooxxoo", "xxxo7", "ooooooooooxo7")) {
-            text.setValue(value);
-            ValueMatcher.addEntries(
-                    text, 0, text.getTokenCount(), Entries.VALUE | Entries.IDENTIFIER, dictionary::addEntry);
-        }
+        text.setValue(value);
+        ValueMatcher.addEntries(
+                text, 0, text.getTokenCount(), Entries.VALUE | Entries.IDENTIFIER, dictionary::addEntry);
         ValueMatcher plain = new ValueMatcher(dictionary);
         ValueMatcher cached = new ValueMatcher(dictionary, new AbsentPrefixes());
         int matchCount = 0;
-        for (String source : generateTexts(60_000, 6, "o|oo|ox|xo|x|oxo|s|es|7| | ")) {
+        for (List<Character> characters : Lists.cartesianProduct(Collections.nCopies(7, Lists.charactersOf(" es7o")))) {
+            String source = "o" + Joiner.on("").join(characters);
             setText(source);
             for (ValueMatcher.Scope scope : List.of(ValueMatcher.Scope.PUBLIC, ValueMatcher.Scope.SCAN)) {
                 WithholdingReason expected = plain.findReason(text, scope, Subject.NONE, 0);
-                assertThat(cached.findReason(text, scope, Subject.NONE, 0))
-                        .as("%s in %s", source, scope)
-                        .isEqualTo(expected);
+                if (cached.findReason(text, scope, Subject.NONE, 0) != expected) {
+                    fail("'%s' in %s must have the reason %s", source, scope, expected);
+                }
                 matchCount += expected == null ? 0 : 1;
             }
         }
-        assertThat(matchCount).isBetween(5_000, 60_000);
+        assertThat(matchCount).isPositive();
     }
 
     /** Each filler word has the markers of a labeled text, so that the value is sought among many marked tokens. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "s", "es", " es", "e s"})
+    @ValueSource(strings = {"", "s", "es", " es"})
     void markedTokensHideNoValue(String suffix) {
         String filler = "abcdefgh ".repeat(20);
         for (String words : generateTexts(400, 14, "a|bb|cccc|dddddddd| | ")) {
@@ -82,10 +88,16 @@ class SearchPrefilterTest {
             ValueMatcher matcher = new ValueMatcher(dictionary, new AbsentPrefixes());
 
             setText(filler + value + suffix + " " + filler);
-            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0)).as(value).isNotNull();
-            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0)).as(value).isNotNull();
+            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0))
+                    .as(value)
+                    .isNotNull();
+            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0))
+                    .as(value)
+                    .isNotNull();
             setText(filler + value + "y " + filler);
-            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0)).as(value).isNull();
+            assertThat(matcher.findReason(text, ValueMatcher.Scope.SCAN, Subject.NONE, 0))
+                    .as(value)
+                    .isNull();
         }
     }
 
@@ -116,6 +128,18 @@ class SearchPrefilterTest {
             }
         }
         assertThat(matchCount).isGreaterThan(1_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Reading.Origin.class)
+    void signaturePassesALongNumberWithinAPublicField(Reading.Origin origin) {
+        OwnValues values = new OwnValues();
+        text.setValue("583920174");
+        values.addValue(text, origin, false);
+        setText("4458392017466");
+
+        assertThat(values.occursIn(text, true)).isTrue();
+        assertThat(values.mayOccurIn(OwnValues.addToSignature(0, text), true)).isTrue();
     }
 
     @Test

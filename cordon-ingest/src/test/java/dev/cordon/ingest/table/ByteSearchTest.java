@@ -11,7 +11,7 @@ class ByteSearchTest {
     @ParameterizedTest
     @ValueSource(chars = {',', ';', '\t', '\u0001'})
     void findsTheFirstByteThatEndsAField(char delimiter) {
-        String parts = "no pain! #1 |x-ray.|é|¢|ª| |a|".repeat(8) + ",|;|\t|\u0001|\"|\n|\r";
+        String parts = "no-pain!#1|x-ray.|é|¢|ª|a|".repeat(8) + " |,|;|\t|\u0001|\"|\n|\r";
         for (String text : generateTexts(3_000, 40, parts)) {
             byte[] bytes = text.getBytes(UTF_8);
             int start = bytes.length % 2;

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * <pre>
  * bits 47-0   the next six bytes, with zeros after the text
  * bits 53-49  whether a token ends after 1 to 5 of them
- * bits 55-54  whether one ends with an s after 6 or 7 bytes, so that its singular is short
+ * bits 55-54  whether one ends after 6 and after 7 bytes, as far as an s there may end the plural of a short value
  * bits 57-56  the scope, which is never 0
  * bit  63     not of the key: whether the six bytes have a marker
  * </pre>
@@ -65,7 +65,7 @@ public final class AbsentPrefixes {
             ends = (ends | 1) << Math.min(end - start, Long.BYTES);
             end = start;
             long window = text.getWindow(start);
-            int endMask = SHORT_END_BITS | matchS(window, 5) << 6 | matchS(window, 6) << 7;
+            int endMask = SHORT_END_BITS | matchS(window, 5) << 6 | matchS(window, 6) * 0b11 << 6;
             keys[token] = (window & ((1L << PREFIX_BITS) - 1)) | (long) (ends & endMask) << PREFIX_BITS | scopeBits;
         }
     }
