@@ -108,6 +108,7 @@ public final class MapRanges {
         for (SliceOutcome outcome : answer.getOutcomesList()) {
             summed.addOutcomes(SliceOutcome.newBuilder()
                     .setReusedWorkerId(outcome.getReusedWorkerId())
+                    .setStoreBytes(outcome.getStoreBytes())
                     .setStatistics(MapStatistics.newBuilder()
                             .setRowsReused(outcome.getStatistics().getRowsReused())
                             .setCpuNanos(outcome.getStatistics().getCpuNanos())));
@@ -118,7 +119,7 @@ public final class MapRanges {
     private static RangeFinished.Builder sumAnswers(OpenRange range) {
         MapRange message = range.message;
         RangeFinished.Builder sum = RangeFinished.newBuilder();
-        message.getJobsList().forEach(_ -> sum.addRowsReused(0).addCpuNanos(0));
+        message.getJobsList().forEach(_ -> sum.addRowsReused(0).addCpuNanos(0).addStoreBytes(0));
         Map<String, Integer> jobMasksByWorker = new LinkedHashMap<>();
         for (int index = 0; index < message.getTasksCount(); index++) {
             MapFinished answer = Objects.requireNonNull(
@@ -134,7 +135,8 @@ public final class MapRanges {
                             .setCpuNanos(
                                     job,
                                     sum.getCpuNanos(job)
-                                            + outcome.getStatistics().getCpuNanos());
+                                            + outcome.getStatistics().getCpuNanos())
+                            .setStoreBytes(job, Math.max(sum.getStoreBytes(job), outcome.getStoreBytes()));
                     jobMasksByWorker.merge(outcome.getReusedWorkerId(), 1 << job, (first, second) -> first | second);
                 }
             }

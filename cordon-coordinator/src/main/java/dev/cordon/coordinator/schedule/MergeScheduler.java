@@ -148,7 +148,7 @@ final class MergeScheduler {
             onSegmentFailed(merge, segment, range, outcome.getFailure());
             return true;
         }
-        merge.acceptSegment(session.workerId, outcome.getRangeChecksum());
+        merge.acceptSegment(session.workerId, outcome);
         merge.job.recordProgress();
         if (range != null) {
             ranges.releaseTask(range);

@@ -7,6 +7,7 @@ import dev.cordon.coordinator.schedule.state.CachedRange;
 import dev.cordon.coordinator.schedule.state.JobQueue;
 import dev.cordon.coordinator.schedule.state.ScheduledJob;
 import dev.cordon.coordinator.schedule.state.Task;
+import dev.cordon.coordinator.schedule.state.TraceIndex;
 import dev.cordon.coordinator.schedule.state.VerificationSampler;
 import dev.cordon.coordinator.schedule.state.WorkerSession;
 import dev.cordon.protocol.Fallback;
@@ -334,6 +335,13 @@ final class TaskOutcomes {
         SliceOutcome outcome = finished.getOutcomes(0);
         ScheduledJob job = task.job();
         job.addTrustedMapCpu(outcome.getStatistics().getCpuNanos());
+        if (finished.hasTraceLocations()) {
+            task.ledger().requeue(task.splitIndex());
+            if (task.hasCurrentTraces()) {
+                job.traceIndex = new TraceIndex(task.traces().getStoresList(), finished.getTraceLocations());
+            }
+            return;
+        }
         if (!outcome.hasFailure() && task.hasCurrentTraces()) {
             task.ledger().accept(task.store(), task.splitIndex(), outcome);
             job.acceptedAttemptNumbers.add(finished.getTaskId());

@@ -87,7 +87,7 @@ final class WritePermits {
     }
 
     void onMapFinished(@Nullable Task task, MapFinished finished) {
-        if (task instanceof Task.Replay replay) {
+        if (task instanceof Task.Replay replay && !finished.hasTraceLocations()) {
             onSplitFinished(task, replay.job(), replay.splitIndex(), finished);
         } else if (task instanceof Task.Map map) {
             onSplitFinished(task, map.assignments().getFirst().job(), map.slice(), finished);

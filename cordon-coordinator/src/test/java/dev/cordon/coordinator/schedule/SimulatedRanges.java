@@ -23,6 +23,8 @@ final class SimulatedRanges {
     private static final long KEY_COUNT = 1000;
     private static final double SAMPLE_SECONDS = 0.01;
 
+    private static final double BYTES_PER_SECOND = 40e6;
+
     private record Output(String path, long startKey, long endKey, List<MappedSlice> slices) {}
 
     boolean isEnabled;
@@ -49,10 +51,21 @@ final class SimulatedRanges {
                                 / KEY_COUNT);
     }
 
+    long getSliceBytes(JobModel model) {
+        return (long) (getPartitionBytes(model) * model.partitionCount() / simulation.blockCount);
+    }
+
+    private static double getPartitionBytes(JobModel model) {
+        return model.reduceSeconds() * BYTES_PER_SECOND;
+    }
+
     ReduceFinished answerTask(ReduceTask task, List<MappedSlice> slices, ReduceFinished.Builder finished) {
         if (task.getMaxRangeCount() > 1) {
             onSplit.run();
-            return finished.addAllRanges(drawRanges(task.getMaxRangeCount())).build();
+            return finished.addAllRanges(drawRanges(
+                            task.getMaxRangeCount(),
+                            getPartitionBytes(simulation.getModel(task.getJobId())) / KEY_COUNT))
+                    .build();
         }
         if (task.hasRange() && simulation.drawTaskFault()) {
             // A range that ends within a group fails as the job's code would.
@@ -93,7 +106,7 @@ final class SimulatedRanges {
         return ranges.stream().map(Output::slices).toList();
     }
 
-    private List<KeyRange> drawRanges(int rangeCount) {
+    private List<KeyRange> drawRanges(int rangeCount, double bytesPerKey) {
         List<KeyRange> ranges = new ArrayList<>();
         KeyRange.Builder range = KeyRange.newBuilder();
         for (long key : simulation
@@ -105,12 +118,14 @@ final class SimulatedRanges {
                 .toArray()) {
             ShuffleKey boundary = ShuffleKey.newBuilder().setValue(key).build();
             ranges.add(range.setUpper(boundary)
-                    .setEstimatedBytes(key - range.getLower().getValue())
+                    .setEstimatedBytes(
+                            (long) (bytesPerKey * (key - range.getLower().getValue())))
                     .build());
             range = KeyRange.newBuilder().setLower(boundary);
         }
-        ranges.add(
-                range.setEstimatedBytes(KEY_COUNT - range.getLower().getValue()).build());
+        ranges.add(range.setEstimatedBytes(
+                        (long) (bytesPerKey * (KEY_COUNT - range.getLower().getValue())))
+                .build());
         return ranges;
     }
 

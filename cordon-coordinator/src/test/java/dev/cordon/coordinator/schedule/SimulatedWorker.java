@@ -27,6 +27,7 @@ import dev.cordon.protocol.task.StoreKind;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.StoreState;
 import dev.cordon.protocol.task.TaskFailure;
+import dev.cordon.protocol.task.TraceLocations;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.task.WorkerHello;
@@ -252,7 +253,8 @@ final class SimulatedWorker {
                 send(WorkerEvent.newBuilder().setCacheListing(cache.listResults(command.getCacheLookup())));
             case MAP_RANGE ->
                 ranges.openRange(command.getMapRange(), clock.getNanos()).forEach(this::receive);
-            case PLAN, REDUCE -> queue.addFirst(command);
+            case PLAN -> queue.addFirst(command);
+            case REDUCE -> queueReduce(command);
             case SEGMENT -> {
                 openStore(segmentStores, command.getSegment().getTarget());
                 queue.addLast(command);
@@ -266,6 +268,18 @@ final class SimulatedWorker {
             default -> {}
         }
         startTasks();
+    }
+
+    /** A task that answers with ranges needs no thread. */
+    private void queueReduce(WorkerCommand command) {
+        if (command.getReduce().getMaxRangeCount() > 1) {
+            runInSession(
+                    session.connection,
+                    getSeconds(command),
+                    () -> send(WorkerEvent.newBuilder().setReduceFinished(reduce(command.getReduce()))));
+        } else {
+            queue.addFirst(command);
+        }
     }
 
     private void openStore(Map<Long, Store> storesByJob, JobSlice slice) {
@@ -513,6 +527,8 @@ final class SimulatedWorker {
             } else {
                 store.slices().add(new MappedSlice(slice.getSliceIndex(), task.getTaskId(), wrong, held));
                 simulation.storedSliceCount++;
+                outcome.setStoreBytes(
+                        simulation.ranges.getSliceBytes(model) * store.slices().size());
                 if (held != null) {
                     outcome.setHeldPartial(held);
                 } else {
@@ -547,9 +563,13 @@ final class SimulatedWorker {
         JobSlice split = task.getJobs(0);
         Store store = replayStores.get(split.getJobId());
         List<MappedSlice> traces = new ArrayList<>();
+        MapFinished.Builder finished = MapFinished.newBuilder().setTaskId(task.getTaskId());
+        simulation.traceCallCount += task.getTraces().getStoresCount();
         SliceOutcome.Builder outcome = SliceOutcome.newBuilder();
         if (fetchSlices(task.getTraces(), traces) instanceof TaskFailure.Builder failure) {
             outcome.setFailure(failure);
+        } else if (task.getLocatesTraces()) {
+            finished.setTraceLocations(locateTraces(task.getTraces()));
         } else if (store == null || store.storeId() != split.getStoreId() || simulation.drawTaskFault()) {
             // A failure within the split discards the store.
             replayStores.remove(
@@ -561,10 +581,23 @@ final class SimulatedWorker {
             store.slices().addAll(traces);
             simulation.replayCount++;
         }
-        return MapFinished.newBuilder()
-                .setTaskId(task.getTaskId())
-                .addOutcomes(outcome)
-                .build();
+        return finished.addOutcomes(outcome).build();
+    }
+
+    private TraceLocations.Builder locateTraces(ReduceTask task) {
+        TraceLocations.Builder locations =
+                TraceLocations.newBuilder().addAllSplitBytes(Collections.nCopies(simulation.replayedSplitCount, 0L));
+        for (StoreReference reference : task.getStoresList()) {
+            RoaringBitmap splitIndexes = new RoaringBitmap();
+            simulation
+                    .workers
+                    .get(reference.getWorkerId())
+                    .findStore(reference)
+                    .slices()
+                    .forEach(trace -> splitIndexes.add(trace.slice() % simulation.replayedSplitCount));
+            locations.addSplitIndexes(Bitmaps.encode(splitIndexes));
+        }
+        return locations;
     }
 
     /** Adds the slices of the task's stores to {@code slices}, or returns a failure. */

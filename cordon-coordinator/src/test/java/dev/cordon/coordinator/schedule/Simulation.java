@@ -70,6 +70,8 @@ final class Simulation implements JobCatalog {
     boolean hasSideEffects;
     /** When positive, deterministic jobs replay this many splits. Split {@code i} owns every such slice from {@code i} on. */
     int replayedSplitCount;
+
+    int traceCallCount;
     /** Jobs with equal models then share their results. */
     boolean cachesResults;
     /** What reading a cached slice costs, as a share of mapping it. */

@@ -65,6 +65,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     private final SortBuffer sorted;
     private final Deque<CombinerTable> idleTables = new ConcurrentLinkedDeque<>();
     private final AtomicLong tableBytes = new AtomicLong();
+    private final AtomicLong pendingBytes = new AtomicLong();
     private final AtomicLong flushedRecordCount = new AtomicLong();
     /** Adds share it; a reader excludes them, to see every earlier add. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -167,6 +168,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
             }
             pending.append(
                     sliceIndex, encoded, partial.keyCount() + partial.rows().getSize() + remainder.getSize());
+            pendingBytes.addAndGet(encoded.getLength());
             repeats.addAll(added);
             double usefulRowCount =
                     repeats.isCombiningCheaper() ? AMPLE_ROWS_PER_ENTRY * repeats.estimateEntryCount() : 0;
@@ -183,6 +185,7 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
     private synchronized @Nullable PendingAdds takePending() {
         PendingAdds taken = pending;
         pending = null;
+        pendingBytes.set(0);
         return taken;
     }
 
@@ -248,6 +251,11 @@ final class CombiningBuffer implements Shuffle.MapOutputBuffer {
             writer.addPositionedRecords();
         }
         flushedRecordCount.addAndGet(table.getRecordCount());
+    }
+
+    @Override
+    public long estimateBytes() {
+        return sorted.estimateBytes() + tableBytes.get() / 2 + pendingBytes.get();
     }
 
     @Override

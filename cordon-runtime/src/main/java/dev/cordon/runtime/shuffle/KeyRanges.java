@@ -111,7 +111,7 @@ public final class KeyRanges {
     static void addSamples(List<IndexedRun> runs, int maxCount, KeyOrder order, PartitionLayout.Builder layout)
             throws IOException {
         long byteCount = runs.stream().mapToLong(IndexedRun::getLength).sum();
-        layout.setByteCount(byteCount).setRunCount(runs.size());
+        layout.setRunCount(runs.size());
         long sampleCount = Math.min(maxCount, Math.ceilDiv(byteCount, MIN_BYTES_PER_SAMPLE));
         int runIndex = 0;
         long runStart = 0;

@@ -97,6 +97,11 @@ public final class OrderedShuffle implements Shuffle {
             }
 
             @Override
+            public long estimateBytes() {
+                return buffer.estimateBytes();
+            }
+
+            @Override
             public PartitionLayout writePartition(PartitionQuery query, OutputStream output) throws IOException {
                 return buffer.writePartition(query, output);
             }

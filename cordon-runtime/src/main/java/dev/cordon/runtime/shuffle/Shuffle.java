@@ -77,6 +77,9 @@ public interface Shuffle {
         /** Adds a block that was mapped in two parts. */
         void addPartial(int sliceIndex, Partial partial, EmissionBatch remainder) throws IOException;
 
+        /** Roughly the size of all partitions. It never waits for a sort. */
+        long estimateBytes();
+
         /** May be called repeatedly, and adds may follow it. */
         PartitionLayout writePartition(PartitionQuery query, OutputStream output) throws IOException;
 

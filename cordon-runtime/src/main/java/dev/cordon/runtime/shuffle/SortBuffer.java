@@ -73,7 +73,8 @@ public final class SortBuffer implements Closeable {
     private Mode mode = Mode.HASHED_UNTIL_KEYS_ARE_MANY;
 
     private @Nullable Stage stage;
-    private long stageBytes;
+    private volatile long stageBytes;
+    private volatile long runBytes;
     private @Nullable Throwable failure;
 
     private enum Mode {
@@ -142,13 +143,18 @@ public final class SortBuffer implements Closeable {
         }
     }
 
+    /** See {@link Shuffle.MapOutputBuffer#estimateBytes}. A stage takes about twice the size of its runs. */
+    public long estimateBytes() {
+        return runBytes + stageBytes / 2;
+    }
+
     public PartitionLayout writePartition(PartitionQuery query, OutputStream output) throws IOException {
         int partition = query.getPartition();
         long[] partitionBytes = new long[KeyRanges.isFirstRange(query) ? partitionCount : 0];
         List<ByteLog.Range> runs = new ArrayList<>();
         addLock.writeLock().lock();
         try {
-            spillSpace.runSort(getStageBytes(), () -> flushStage(takeStage()));
+            spillSpace.runSort(stageBytes, () -> flushStage(takeStage()));
             synchronized (log) {
                 if (failure instanceof OutOfMemoryError || failure instanceof StorageException) {
                     throw StorageException.forCorruption("The buffer lost records to " + failure);
@@ -164,8 +170,9 @@ public final class SortBuffer implements Closeable {
             addLock.writeLock().unlock();
         }
         DataOutputStream data = new DataOutputStream(output);
-        PartitionLayout.Builder layout =
-                PartitionLayout.newBuilder().addAllPartitionBytes(Longs.asList(partitionBytes));
+        PartitionLayout.Builder layout = PartitionLayout.newBuilder()
+                .addAllPartitionBytes(Longs.asList(partitionBytes))
+                .setByteCount(runs.stream().mapToLong(ByteLog.Range::length).sum());
         if (query.getSampleCount() > 0 || query.hasRange()) {
             searchRuns(runs, query, data, layout);
         } else {
@@ -274,10 +281,6 @@ public final class SortBuffer implements Closeable {
         mode = Mode.HASHED;
     }
 
-    private synchronized long getStageBytes() {
-        return stageBytes;
-    }
-
     /** The stage stays in the memory budget until the caller has sorted or dropped it. */
     private synchronized @Nullable Stage takeStage() {
         Stage taken = stage;
@@ -312,6 +315,7 @@ public final class SortBuffer implements Closeable {
                     offsets[index] += start;
                 }
                 runOffsets.add(offsets);
+                runBytes = log.getLength();
             }
         } catch (IOException | RuntimeException | Error e) {
             recordFailure(e);

@@ -347,7 +347,8 @@ final class StubWorker extends BlobServiceGrpc.BlobServiceImplBase {
             for (RangeJob job : range.getJobsList()) {
                 stores.add(openStore(job.getJobId(), job.getStoreId(), true));
                 long sliceCount = Long.bitCount(job.getTaskMask());
-                finished.addRowsReused(sliceCount * range.getTasks(0).getBlock().getRowCount())
+                finished.addStoreBytes(0)
+                        .addRowsReused(sliceCount * range.getTasks(0).getBlock().getRowCount())
                         .addCpuNanos(sliceCount * StubNight.REUSE_NANOS);
                 rangeNanos += sliceCount * StubNight.REUSE_NANOS;
             }

@@ -50,6 +50,11 @@ public abstract class Task {
     /** Fetches what the task needs. */
     public abstract void prepare() throws IOException;
 
+    /** Follows {@link #prepare}. A task that returns false is answered at once, without the later steps. */
+    public boolean needsCpuThread() {
+        return true;
+    }
+
     public abstract void run() throws IOException;
 
     /** Stores what the task wrote. */

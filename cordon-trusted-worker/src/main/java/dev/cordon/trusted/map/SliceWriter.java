@@ -127,6 +127,7 @@ final class SliceWriter {
         outcome = mergeFields
                 .clearRejectedHeldPartial()
                 .setStatistics(result.statistics())
+                .setStoreBytes(store.estimateBytes())
                 .setVerificationCpuNanos(verificationCpuNanos)
                 .build();
     }

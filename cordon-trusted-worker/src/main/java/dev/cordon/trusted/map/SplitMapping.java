@@ -14,6 +14,7 @@ import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.hadoop.TaskCounters;
+import dev.cordon.runtime.shuffle.KeyRanges;
 import dev.cordon.runtime.shuffle.Shuffle;
 import dev.cordon.trusted.TaskException;
 import dev.cordon.trusted.job.Attempt;
@@ -79,7 +80,11 @@ public final class SplitMapping extends Task {
             PartitionQuery query = PartitionQuery.newBuilder()
                     .setPartition(getSplit(job).getTaskIndex())
                     .build();
-            traces.fetchStores(message.getTraces(), query, this);
+            if (message.hasTraceBytes() && !KeyRanges.isFirstRange(query)) {
+                traces.fetchLocatedStores(message.getTraces(), query, message.getTraceBytes(), this);
+            } else {
+                traces.fetchStores(message.getTraces(), query, this);
+            }
         }
         output = new AttemptOutput(
                 services, writer.getJob().getJobId(), writer.getJob().getSpec());

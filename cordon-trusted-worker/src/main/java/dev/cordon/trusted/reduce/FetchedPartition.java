@@ -57,10 +57,6 @@ public final class FetchedPartition implements AutoCloseable {
 
     /** Fails with STORE_LOST unless the stores' coverage holds each slice exactly once. */
     public void fetchStores(ReduceTask message, PartitionQuery query, Task task) throws IOException {
-        RoaringBitmap covered = new RoaringBitmap();
-        MergeCoverageCheck merge = new MergeCoverageCheck();
-        List<StoreReference> lostStores = new ArrayList<>();
-        List<String> unreachableIds = new ArrayList<>();
         SliceDigest expected = SliceDigests.ofRange(0, message.getSliceCount());
         List<StoreFetch> fetches = runFetches(message, query, task);
         if (fetches.stream().noneMatch(fetch -> fetch.getSummary().hasFailure())
@@ -70,6 +66,36 @@ public final class FetchedPartition implements AutoCloseable {
             logs.clear();
             fetches = runFetches(message, query.toBuilder().setListsSlices(true).build(), task);
         }
+        acceptFetches(fetches);
+        SliceDigest actual = sumDigests(fetches);
+        if (!actual.equals(expected)) {
+            throw TaskException.forLostStores(
+                    "The stores hold " + actual.getCount() + " of " + message.getSliceCount() + " slices",
+                    message.getStoresList());
+        }
+        MergeCoverageCheck merge = new MergeCoverageCheck();
+        fetches.forEach(fetch -> merge.add(fetch.getSummary().getMerge()));
+        if (!merge.isExact()) {
+            throw TaskException.forLostStores(
+                    "The stores do not supply each held partial exactly once", message.getStoresList());
+        }
+    }
+
+    /** Fetches from the stores that {@link TraceLocating} has found. Fails with STORE_LOST unless they supply {@code expectedBytes}. */
+    public void fetchLocatedStores(ReduceTask message, PartitionQuery query, long expectedBytes, Task task) {
+        acceptFetches(runFetches(message, query, task));
+        long byteCount = sumLayouts(PartitionLayout::getByteCount);
+        if (byteCount != expectedBytes) {
+            throw TaskException.forLostStores(
+                    "The stores hold " + byteCount + " of the partition's " + expectedBytes + " bytes",
+                    message.getStoresList());
+        }
+    }
+
+    private void acceptFetches(List<StoreFetch> fetches) {
+        RoaringBitmap covered = new RoaringBitmap();
+        List<StoreReference> lostStores = new ArrayList<>();
+        List<String> unreachableIds = new ArrayList<>();
         for (StoreFetch fetch : fetches) {
             StoreReference store = fetch.getStore();
             MapOutputSummary summary = fetch.getSummary();
@@ -86,7 +112,6 @@ public final class FetchedPartition implements AutoCloseable {
             covered.or(coverage);
             ranges.add(fetch.getData());
             layouts.add(summary.getLayout());
-            merge.add(summary.getMerge());
             CounterValues.addAll(counters, CounterValues.fromMessages(summary.getCountersList()));
             files.addAll(summary.getFilesList());
             cpuNanos += summary.getCpuNanos();
@@ -98,16 +123,6 @@ public final class FetchedPartition implements AutoCloseable {
                             .toBuilder()
                             .addAllUnreachableWorkerIds(unreachableIds)
                             .build());
-        }
-        SliceDigest actual = sumDigests(fetches);
-        if (!actual.equals(expected)) {
-            throw TaskException.forLostStores(
-                    "The stores hold " + actual.getCount() + " of " + message.getSliceCount() + " slices",
-                    message.getStoresList());
-        }
-        if (!merge.isExact()) {
-            throw TaskException.forLostStores(
-                    "The stores do not supply each held partial exactly once", message.getStoresList());
         }
     }
 
@@ -121,6 +136,7 @@ public final class FetchedPartition implements AutoCloseable {
         return ranges;
     }
 
+    /** One for each store, in the message's order. */
     List<PartitionLayout> listLayouts() {
         return layouts;
     }

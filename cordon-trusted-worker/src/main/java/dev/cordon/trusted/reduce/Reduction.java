@@ -131,10 +131,12 @@ public final class Reduction extends Task {
     }
 
     @Override
+    public boolean needsCpuThread() {
+        return ranges.isEmpty();
+    }
+
+    @Override
     public void run() {
-        if (!ranges.isEmpty()) {
-            return;
-        }
         long startNanos = ThreadCpuTime.readNanos();
         Attempt attempt = new Attempt(getJob(), output);
         TaskCounters counters = callAttempt(attempt, () -> {

@@ -128,6 +128,11 @@ public final class Store {
         notifyAll();
     }
 
+    /** See {@link Shuffle.MapOutputBuffer#estimateBytes}. */
+    public synchronized long estimateBytes() {
+        return buffer == null ? 0 : buffer.estimateBytes();
+    }
+
     /** Discards the store after {@code error} in an open slice, and returns the failure to report. */
     public TaskException abortSlice(TaskException error) {
         discard();
@@ -187,6 +192,7 @@ public final class Store {
                 .setStoreId(reference.getStoreId())
                 .setCoverage(Bitmaps.encode(coverage))
                 .setStatistics(statistics)
+                .setStoreBytes(estimateBytes())
                 .addAllUntrustedWorkerIds(untrustedWorkerIds);
     }
 

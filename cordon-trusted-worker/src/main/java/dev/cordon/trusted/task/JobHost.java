@@ -2,6 +2,7 @@ package dev.cordon.trusted.task;
 
 import dev.cordon.protocol.node.NodeConfig;
 import dev.cordon.protocol.task.Heartbeat;
+import dev.cordon.protocol.task.MapTask;
 import dev.cordon.protocol.task.WorkerCommand;
 import dev.cordon.protocol.task.WorkerEvent;
 import dev.cordon.protocol.transport.Transport;
@@ -12,6 +13,7 @@ import dev.cordon.trusted.input.ClusterFiles;
 import dev.cordon.trusted.input.WorkingDirectory;
 import dev.cordon.trusted.job.JarCache;
 import dev.cordon.trusted.job.JobLogs;
+import dev.cordon.trusted.job.Task;
 import dev.cordon.trusted.job.TaskServices;
 import dev.cordon.trusted.job.WorkerJobs;
 import dev.cordon.trusted.map.BlockMapping;
@@ -19,6 +21,7 @@ import dev.cordon.trusted.map.SegmentMapping;
 import dev.cordon.trusted.map.SplitMapping;
 import dev.cordon.trusted.reduce.MapOutputEndpoint;
 import dev.cordon.trusted.reduce.Reduction;
+import dev.cordon.trusted.reduce.TraceLocating;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,12 +74,7 @@ final class JobHost implements AutoCloseable {
             case DEFINE_JOB -> jobs.defineJob(command.getDefineJob());
             case RELEASE_JOB_ID -> jobs.releaseJob(command.getReleaseJobId());
             case DROP_STORE -> jobs.dropStore(command.getDropStore());
-            case MAP ->
-                queue.submit(
-                        command.getMap().hasBlock()
-                                ? new BlockMapping(services, command.getMap(), jobs)
-                                : new SplitMapping(services, command.getMap(), jobs, mapOutput),
-                        reply);
+            case MAP -> queue.submit(createMapTask(command.getMap()), reply);
             case SEGMENT -> queue.submit(new SegmentMapping(services, command.getSegment(), jobs), reply);
             case REDUCE ->
                 queue.submit(
@@ -90,6 +88,15 @@ final class JobHost implements AutoCloseable {
                         .build()));
             case PLAN, HEARTBEAT, COMMAND_NOT_SET -> {}
         }
+    }
+
+    private Task createMapTask(MapTask message) {
+        if (message.hasBlock()) {
+            return new BlockMapping(services, message, jobs);
+        }
+        return message.getLocatesTraces()
+                ? new TraceLocating(services, message, jobs, mapOutput)
+                : new SplitMapping(services, message, jobs, mapOutput);
     }
 
     /** Enforces timeouts, and reports the stalled tasks. One thread calls this periodically. */

@@ -104,7 +104,13 @@ final class TaskQueue implements AutoCloseable {
         task.setExternalReadListener(jobId -> reply.accept(
                 WorkerEvent.newBuilder().setExternalReadJobId(jobId).build()));
         unanswered.add(entry);
-        ioThreads.execute(() -> entry.runStep(task::prepare, () -> cpuThreads.execute(entry)));
+        ioThreads.execute(() -> entry.runStep(task::prepare, () -> {
+            if (task.needsCpuThread()) {
+                cpuThreads.execute(entry);
+            } else {
+                entry.answer(null);
+            }
+        }));
     }
 
     void cancelAll() {

@@ -75,7 +75,7 @@ public final class TrustedDispatcher {
         this.reuse = reuse;
         this.sampler = sampler;
         this.newId = newId;
-        reduces = new ReduceDispatcher(jobs, sessions.values(), reuse, newId);
+        reduces = new ReduceDispatcher(jobs, sessions.values(), reuse, untrusted.getReadyResults(), newId);
     }
 
     /** Selects one worker for all runs and explanations of a mapper, since each worker stores its own analyses. */

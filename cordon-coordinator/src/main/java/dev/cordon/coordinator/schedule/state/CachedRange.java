@@ -87,6 +87,7 @@ public final class CachedRange {
                 job.reuse.listedSlices.clear(slice);
                 job.failures.recordMapSuccess(slice, session.workerId);
             }
+            job.ledger.recordStoreBytes(assignment.store(), finished.getStoreBytes(index));
             assignment.store().rowsReused += finished.getRowsReused(index);
             job.reuse.recordReuse(finished.getCpuNanos(index), Long.bitCount(taskMasks[index]));
             job.costs.recordListed(

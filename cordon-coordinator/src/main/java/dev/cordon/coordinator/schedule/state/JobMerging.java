@@ -61,9 +61,12 @@ public final class JobMerging {
 
     /** Whether the stores of the complete {@code ledger} and those of the merge hold all of the job's map output. */
     public boolean isComplete(SliceLedger ledger) {
-        return merge != null
-                ? merge.isComplete()
-                : ledger.getStores().stream().allMatch(store -> store.heldPartials.isEmpty());
+        return merge != null ? merge.isComplete() : !ledger.hasHeldPartials();
+    }
+
+    /** The estimated size of the map output in the stores of the merge. */
+    long getSegmentBytes() {
+        return merge == null ? 0 : merge.byteCount;
     }
 
     public boolean hasSegmentStore(String workerId) {

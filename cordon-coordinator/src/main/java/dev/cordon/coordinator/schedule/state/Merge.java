@@ -13,6 +13,7 @@ import dev.cordon.protocol.task.JobSlice;
 import dev.cordon.protocol.task.MergedRange;
 import dev.cordon.protocol.task.PieceTask;
 import dev.cordon.protocol.task.Recomputation;
+import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.task.StoreKind;
 import dev.cordon.protocol.task.StoreReference;
 import dev.cordon.protocol.task.UntrustedResultReference;
@@ -51,6 +52,10 @@ public final class Merge {
 
     public final Map<String, Long> storeIdsByWorker = new TreeMap<>();
     final Set<StoreReference> filledStores = new LinkedHashSet<>();
+    /** The sum of {@code storeBytesByWorker}. */
+    long byteCount;
+
+    private final Map<String, Long> storeBytesByWorker = new TreeMap<>();
     /** The groups whose leaders know the holders. */
     public final Set<Integer> informedGroups = new HashSet<>();
 
@@ -171,9 +176,11 @@ public final class Merge {
         progressNanos = nowNanos;
     }
 
-    public void acceptSegment(String workerId, long rangeChecksum) {
+    public void acceptSegment(String workerId, SliceOutcome outcome) {
         addedCount++;
-        checksumBalance -= rangeChecksum;
+        checksumBalance -= outcome.getRangeChecksum();
+        byteCount += outcome.getStoreBytes()
+                - Objects.requireNonNullElse(storeBytesByWorker.put(workerId, outcome.getStoreBytes()), 0L);
         filledStores.add(StoreReference.newBuilder()
                 .setJobId(job.id)
                 .setWorkerId(workerId)

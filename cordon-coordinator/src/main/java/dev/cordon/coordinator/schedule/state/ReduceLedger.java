@@ -42,9 +42,10 @@ public final class ReduceLedger {
 
     private record SplitPartition(int rangeCount, Map<Integer, ReduceFinished> finishedRanges) {}
 
-    private final Queue<Unit> pending = new PriorityQueue<>(Comparator.comparingLong((Unit unit) -> -getBytes(unit))
-            .thenComparingInt(Unit::partition)
-            .thenComparingInt(Unit::rangeIndex));
+    private final Queue<Unit> pending =
+            new PriorityQueue<>(Comparator.comparingLong((Unit unit) -> -getBytes(unit, Long.MAX_VALUE))
+                    .thenComparingInt(Unit::partition)
+                    .thenComparingInt(Unit::rangeIndex));
     private final Map<Integer, SplitPartition> splitPartitions = new HashMap<>();
     /** The results of each partition, in key order. */
     private final Map<Integer, List<ReduceFinished>> finishedPartitions = new TreeMap<>();
@@ -124,6 +125,10 @@ public final class ReduceLedger {
     /** Takes the largest pending unit, as far as sizes are known. */
     public Unit takeUnit() {
         return pending.remove();
+    }
+
+    Unit peekUnit() {
+        return pending.element();
     }
 
     /** Returns null unless the whole {@code partition} is pending. */
@@ -223,12 +228,13 @@ public final class ReduceLedger {
         return List.copyOf(sums.values());
     }
 
-    private long getBytes(Unit unit) {
+    /** Returns {@code defaultBytes} until a task has reported the size of {@code unit}. */
+    long getBytes(Unit unit, long defaultBytes) {
         KeyRange range = unit.range();
         if (range != null) {
             return range.getEstimatedBytes();
         }
-        return unit.partition() < partitionBytes.size() ? partitionBytes.get(unit.partition()) : Long.MAX_VALUE;
+        return unit.partition() < partitionBytes.size() ? partitionBytes.get(unit.partition()) : defaultBytes;
     }
 
     private static boolean areAdjacent(List<ReduceFinished> ranges) {

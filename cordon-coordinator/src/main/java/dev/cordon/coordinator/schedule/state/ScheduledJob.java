@@ -100,6 +100,8 @@ public final class ScheduledJob {
     public SliceLedger replays = new SliceLedger(0);
     /** Raised whenever the stores that running replay tasks name may be incomplete. */
     public int replayEpoch;
+    /** Null until a task of the current {@link #replayEpoch} has located the traces. */
+    public @Nullable TraceIndex traceIndex;
 
     public JobReuse reuse = new JobReuse(plan);
     public CostModel costs = new CostModel();
@@ -154,6 +156,7 @@ public final class ScheduledJob {
         hasSeveralMappers = MapStrategy.of(plan).getBlockPlan().getMapperIndexesCount() > 0;
         ledger = new SliceLedger(scan.getSliceCount());
         replays = new SliceLedger(plan.hasReplay() ? spec.getSplitsCount() : 0);
+        traceIndex = null;
         reuse = new JobReuse(plan);
         merging.cancelMerge();
         untrustedWorkers.clear();
@@ -181,7 +184,10 @@ public final class ScheduledJob {
      * running reduce tasks name, and such a task would find them twice if the lost store returned.
      */
     public void onMapOutputLost() {
-        replayEpoch += ledger.isComplete() ? 0 : 1;
+        if (!ledger.isComplete()) {
+            replayEpoch++;
+            traceIndex = null;
+        }
         merging.cancelMerge();
         if (phase == Phase.RUNNING && !hasStablePartitions && reduces.needsStores()) {
             discardReduceResults();
@@ -211,6 +217,16 @@ public final class ScheduledJob {
 
     public boolean isMapped() {
         return ledger.isComplete() && replays.isComplete();
+    }
+
+    /** The estimated size of the next reduce task's input, from what is stored so far. */
+    public long estimateNextUnitBytes() {
+        return reduces.getPendingCount() == 0 ? 0 : estimateUnitBytes(reduces.peekUnit());
+    }
+
+    long estimateUnitBytes(ReduceLedger.Unit unit) {
+        long byteCount = (plan.hasReplay() ? replays : ledger).getByteCount() + merging.getSegmentBytes();
+        return reduces.getBytes(unit, byteCount / Math.max(1, plan.getPartitionCount()));
     }
 
     public boolean isReadyToReduce() {

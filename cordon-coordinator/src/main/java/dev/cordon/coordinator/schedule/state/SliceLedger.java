@@ -1,6 +1,7 @@
 package dev.cordon.coordinator.schedule.state;
 
 import dev.cordon.protocol.Bitmaps;
+import dev.cordon.protocol.task.HeldPartial;
 import dev.cordon.protocol.task.MapStatistics;
 import dev.cordon.protocol.task.SliceOutcome;
 import dev.cordon.protocol.task.StoreReference;
@@ -56,6 +57,7 @@ public final class SliceLedger {
         private final int[] recentSlices = new int[MAX_RECENT_SLICES];
 
         private int recentCount;
+        private long byteCount;
         private boolean isDropped;
 
         private Store(String workerId, long storeId) {
@@ -111,6 +113,8 @@ public final class SliceLedger {
 
     private int pendingCount;
     private int storedCount;
+    private long byteCount;
+    private int holdingStoreCount;
 
     /** The slices that one attempt has stored, and that another may still add to a second store. */
     private final RoaringBitmap supersededSlices = new RoaringBitmap();
@@ -133,6 +137,15 @@ public final class SliceLedger {
 
     public boolean isComplete() {
         return storedCount == sliceCount && supersededSlices.isEmpty();
+    }
+
+    /** The estimated size of the stores' map output. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    boolean hasHeldPartials() {
+        return holdingStoreCount > 0;
     }
 
     public Collection<Store> getStores() {
@@ -265,9 +278,27 @@ public final class SliceLedger {
     public void accept(Store store, int slice, SliceOutcome outcome) {
         addSlice(store, slice);
         store.addRows(outcome.getStatistics());
+        recordStoreBytes(store, outcome.getStoreBytes());
         if (outcome.hasHeldPartial()) {
-            store.heldPartials.addPartials(List.of(
-                    outcome.getHeldPartial().toBuilder().clearKeySample().build()));
+            addHeldPartials(
+                    store,
+                    List.of(outcome.getHeldPartial().toBuilder()
+                            .clearKeySample()
+                            .build()));
+        }
+    }
+
+    void recordStoreBytes(Store store, long storeBytes) {
+        if (!store.isDropped) {
+            byteCount += storeBytes - store.byteCount;
+            store.byteCount = storeBytes;
+        }
+    }
+
+    private void addHeldPartials(Store store, List<HeldPartial> partials) {
+        if (!store.isDropped && !partials.isEmpty()) {
+            holdingStoreCount += store.heldPartials.isEmpty() ? 1 : 0;
+            store.heldPartials.addPartials(partials);
         }
     }
 
@@ -361,7 +392,8 @@ public final class SliceLedger {
         pendingCount -= slices.length;
         store.coverage = coverage;
         store.addRows(state.getStatistics());
-        store.heldPartials.addPartials(state.getHeldPartialsList());
+        recordStoreBytes(store, state.getStoreBytes());
+        addHeldPartials(store, state.getHeldPartialsList());
         storedCount += slices.length;
         mainStoresByWorker.put(workerId, store);
         return true;
@@ -371,6 +403,8 @@ public final class SliceLedger {
     private RoaringBitmap removeStore(Store store) {
         stores.remove(store.storeId);
         mainStoresByWorker.remove(store.workerId, store);
+        recordStoreBytes(store, 0);
+        holdingStoreCount -= store.heldPartials.isEmpty() ? 0 : 1;
         store.isDropped = true;
         storedCount -= store.flushCoverage().getCardinality();
         return store.coverage;

@@ -67,10 +67,15 @@ public sealed interface Task {
         public boolean isCurrent() {
             return job.phase == ScheduledJob.Phase.RUNNING && job.reduces.isCurrent(unit) && !attempts.hasSucceeded();
         }
+
+        long estimateBytes() {
+            return job.estimateUnitBytes(unit);
+        }
     }
 
-    /** Replays one split into a store of {@code ledger}. It is void once the job has restarted or ended. */
-    record Replay(ScheduledJob job, SliceLedger ledger, int splitIndex, SliceLedger.Store store, int epoch)
+    /** Replays one split into a store of {@code ledger}, or locates all splits in {@code traces}. It is void once the job has restarted or ended. */
+    record Replay(
+            ScheduledJob job, SliceLedger ledger, int splitIndex, SliceLedger.Store store, int epoch, ReduceTask traces)
             implements Task {
         public boolean isCurrent() {
             return job.replays == ledger && job.phase != ScheduledJob.Phase.ENDED;

@@ -30,6 +30,9 @@ public final class WorkerSession {
     }
 
     private static final int MAX_REDUCES_PER_THREAD = 8;
+    /** About 0.1 s of merging. */
+    private static final long SMALL_REDUCE_BYTES = 4 << 20;
+
     private static final int NO_GENERATION = -1;
 
     public final String workerId;
@@ -82,9 +85,10 @@ public final class WorkerSession {
         return sessions.stream().min(Comparator.comparingDouble(WorkerSession::getLoad));
     }
 
-    /** One task waits behind the running ones, so that no thread idles for a round trip. */
+    /** One task waits behind the running ones, so that no thread idles for a round trip. Small reduce tasks mostly wait, so they cannot take every slot. */
     public boolean hasCapacity() {
-        return countActiveTasks() < getCapacity();
+        int activeCount = countActiveTasks();
+        return activeCount < getCapacity() || activeCount - countReduces(true) < threadCount;
     }
 
     private int getCapacity() {
@@ -102,11 +106,46 @@ public final class WorkerSession {
 
     /**
      * A small reduce task mostly waits for its fetch and for its replicas, so more of them run at once, as long as
-     * enough remain to even out the workers' finish.
+     * enough remain to even out the workers' finish. Large reduce tasks are not counted, since they fill those waits.
      */
-    public boolean hasReduceCapacity(int readyTasksPerThread) {
-        return hasCapacity()
-                || countActiveTasks() < threadCount * Math.min(MAX_REDUCES_PER_THREAD, readyTasksPerThread / 2);
+    public boolean hasSmallReduceCapacity(int readyTasksPerThread) {
+        return countActiveTasks() - countReduces(false)
+                < Math.max(getCapacity(), threadCount * Math.min(MAX_REDUCES_PER_THREAD, readyTasksPerThread / 2));
+    }
+
+    public static boolean isSmallReduce(long inputBytes) {
+        return inputBytes < SMALL_REDUCE_BYTES;
+    }
+
+    /** As {@link #countActiveTasks}, this leaves out stalled tasks. */
+    private int countReduces(boolean areSmall) {
+        int count = 0;
+        for (Map.Entry<Long, Task> entry : tasks.entrySet()) {
+            if (entry.getValue() instanceof Task.Reduce reduce && !admission.isStalled(entry.getKey())) {
+                count += isSmallReduce(reduce.estimateBytes()) == areSmall ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
+    /** The input of the large reduce tasks for each thread, or zero while some thread has none. */
+    public double getQueuedReduceBytes() {
+        return countReduces(false) < threadCount ? 0 : (double) sumLargeReduceBytes() / threadCount;
+    }
+
+    private long sumLargeReduceBytes() {
+        long sum = 0;
+        for (Map.Entry<Long, Task> entry : tasks.entrySet()) {
+            if (entry.getValue() instanceof Task.Reduce reduce && !admission.isStalled(entry.getKey())) {
+                sum += isSmallReduce(reduce.estimateBytes()) ? 0 : reduce.estimateBytes();
+            }
+        }
+        return sum;
+    }
+
+    /** As {@link #getLoad}, but a large reduce task counts as several tasks. */
+    public double getWeightedLoad() {
+        return getLoad() + (double) sumLargeReduceBytes() / SMALL_REDUCE_BYTES / threadCount;
     }
 
     /** Ask before sending any task that runs the job's code. */
