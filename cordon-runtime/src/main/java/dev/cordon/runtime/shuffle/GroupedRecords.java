@@ -80,7 +80,7 @@ public final class GroupedRecords implements RunSource {
                         prefetched[ahead] = bytes[Math.min((int) (ranges[index + ahead] >>> 32), bytes.length - 1)];
                     }
                 }
-                writer.appendEncodedRecords(bytes, (int) (ranges[index] >>> 32), (int) ranges[index]);
+                writer.appendEncodedRecords(bytes, (int) (ranges[index] >>> 32), (int) ranges[index], null);
             }
             offsets[partition + 1] = writer.finishFrame();
         }

@@ -2,6 +2,7 @@ package dev.cordon.runtime.shuffle;
 
 import dev.cordon.protocol.shuffle.ShuffleKey;
 import dev.cordon.runtime.hadoop.entry.EntryKind;
+import dev.cordon.runtime.hadoop.entry.EntryRef;
 import dev.cordon.runtime.hadoop.entry.KeyOrder;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -99,14 +100,10 @@ final class IndexedRun {
         boolean isWithinFrame = firstWhole > end.frameIndex();
         byte[] head = start.payloadOffset() == 0
                 ? new byte[0]
-                : copyRecords(
-                        start.frameIndex(),
-                        start.payloadOffset(),
-                        isWithinFrame ? end.payloadOffset() : getPayloadLength(start.frameIndex()),
-                        order);
+                : copyRecords(start, isWithinFrame ? end.payloadOffset() : getPayloadLength(start.frameIndex()), order);
         byte[] tail = isWithinFrame || end.payloadOffset() == 0
                 ? new byte[0]
-                : copyRecords(end.frameIndex(), 0, end.payloadOffset(), order);
+                : copyRecords(new Cut(end.frameIndex(), 0, null), end.payloadOffset(), order);
         ByteLog.Range whole = getFrames(firstWhole, Math.max(firstWhole, end.frameIndex()));
         output.writeLong(head.length + whole.length() + tail.length);
         output.write(head);
@@ -114,11 +111,18 @@ final class IndexedRun {
         output.write(tail);
     }
 
-    /** Returns a frame with the payload bytes from {@code startOffset} up to {@code endOffset}. */
-    private byte[] copyRecords(int frameIndex, int startOffset, int endOffset, KeyOrder order) throws IOException {
+    /** Returns a frame with the records from {@code start} up to payload offset {@code endOffset}. */
+    private byte[] copyRecords(Cut start, int endOffset, KeyOrder order) throws IOException {
+        if (endOffset == start.payloadOffset()) {
+            return new byte[0];
+        }
         ByteArrayOutputStream frame = new ByteArrayOutputStream();
         RunWriter writer = new RunWriter(order.getKind(), valueKind, frame);
-        writer.appendEncodedRecords(openFrame(frameIndex, order).readFrame(), startOffset, endOffset - startOffset);
+        writer.appendEncodedRecords(
+                openFrame(start.frameIndex(), order).readFrame(),
+                start.payloadOffset(),
+                endOffset - start.payloadOffset(),
+                start.key() instanceof ShuffleKey key ? EntryRef.fromMessage(key) : null);
         writer.finishFrame();
         return frame.toByteArray();
     }

@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,11 @@ public final class MergedRecords implements SortedRecords {
     private final ByteLog log;
 
     private final KeyOrder order;
-    /** A binary min-heap; its root is at the current record. */
+    /** A binary min-heap; its root is at the current record. While there is a {@code tree}, only the root is valid. */
     private final RunReader[] heap;
+
+    /** Replaces the heap until a key is too long for it. */
+    private @Nullable LoserTree tree;
 
     private final EntryRef key = new EntryRef();
     private final KeyOrder.Grouping grouping;
@@ -50,8 +54,12 @@ public final class MergedRecords implements SortedRecords {
                 heap[heapSize++] = reader;
             }
         }
-        for (int index = heapSize / 2 - 1; index >= 0; index--) {
-            siftDown(index);
+        RunReader[] readers = Arrays.copyOf(heap, heapSize);
+        if (heapSize > 1 && order.hasNaturalOrder() && Arrays.stream(readers).allMatch(LoserTree::acceptsKey)) {
+            tree = new LoserTree(readers, this::precedes);
+            heap[0] = tree.getWinner();
+        } else {
+            buildHeap(readers);
         }
     }
 
@@ -214,7 +222,13 @@ public final class MergedRecords implements SortedRecords {
                 repeatsKey = true;
                 return true;
             }
-            if (tag == RunReader.END) {
+            if (tree instanceof LoserTree runs) {
+                if (tag == RunReader.END || LoserTree.acceptsKey(heap[0])) {
+                    return advanceTree(runs, tag != RunReader.END);
+                }
+                tree = null;
+                buildHeap(runs.listReaders());
+            } else if (tag == RunReader.END) {
                 heap[0] = heap[--heapSize];
                 if (heapSize == 0) {
                     return false;
@@ -227,6 +241,27 @@ public final class MergedRecords implements SortedRecords {
             key.copyFrom(heap[0].key);
         }
         return true;
+    }
+
+    private boolean advanceTree(LoserTree runs, boolean hasRecord) {
+        if (!runs.replaceWinner(hasRecord)) {
+            heapSize = 0;
+            return false;
+        }
+        heap[0] = runs.getWinner();
+        repeatsKey = runs.repeatsKey();
+        if (!repeatsKey) {
+            key.copyFrom(heap[0].key);
+        }
+        return true;
+    }
+
+    private void buildHeap(RunReader[] readers) {
+        heapSize = readers.length;
+        System.arraycopy(readers, 0, heap, 0, heapSize);
+        for (int index = heapSize / 2 - 1; index >= 0; index--) {
+            siftDown(index);
+        }
     }
 
     private void siftDown(int start) {

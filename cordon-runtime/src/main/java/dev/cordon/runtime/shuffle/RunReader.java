@@ -1,11 +1,11 @@
 package dev.cordon.runtime.shuffle;
 
-import dev.cordon.runtime.EmissionBatch;
 import dev.cordon.runtime.StorageException;
 import dev.cordon.runtime.hadoop.entry.EntryKind;
 import dev.cordon.runtime.hadoop.entry.EntryRef;
 import dev.cordon.runtime.hadoop.entry.InputBuffer;
 import dev.cordon.runtime.hadoop.entry.KeyOrder;
+import dev.cordon.runtime.hadoop.entry.OutputBuffer;
 import dev.cordon.runtime.hadoop.isolation.JobExecution;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** A cursor over one run in the format of {@link RunWriter}. */
 final class RunReader {
     static final int END = -1;
+
+    /** A merge reads more runs at once than the processor prefetches. */
+    private static final int PREFETCH_BYTES = 128;
 
     final EntryRef key = new EntryRef();
     final EntryRef value = new EntryRef();
@@ -35,6 +38,13 @@ final class RunReader {
     private long[] blockEntries = new long[0];
     private int blockSize;
     private int blockIndex;
+    /** Holds a key that shares bytes with the previous one. */
+    private final byte[] keyBytes = new byte[RunWriter.MAX_SHARING_KEY_BYTES];
+
+    private final EntryRef keySuffix = new EntryRef();
+
+    /** Receives the loads whose only purpose is to fill the cache, so that the compiler keeps them. */
+    int prefetched;
 
     RunReader(ByteLog.Range run, KeyOrder order, EntryKind valueKind) {
         this(run, order.getKind(), valueKind, order.createSortKey());
@@ -83,17 +93,18 @@ final class RunReader {
             readFrame();
             tag = records.read();
         }
-        if (tag == RunWriter.NEW_KEY) {
-            readEntry(key, keyHasSymbols);
+        prefetched += frame[Math.min(getPayloadOffset() + PREFETCH_BYTES, payloadLength - 1)];
+        if ((tag & RunWriter.TAG_MASK) == RunWriter.NEW_KEY) {
+            readKey(tag >>> RunWriter.TAG_BITS);
             if (sortKey != null) {
                 sortKey.set(key);
             }
         }
         if (tag != RunWriter.SAME_POSITION) {
-            position = records.readVarint() << EmissionBatch.POSITION_BITS | records.readVarint();
+            position = RunWriter.readPosition(records);
         }
-        readEntry(value, valueHasSymbols);
-        return tag;
+        RunWriter.readEntry(records, valueHasSymbols, value);
+        return tag & RunWriter.TAG_MASK;
     }
 
     /** Reads the next record if it is in the current block, and so has the same key and position. */
@@ -115,11 +126,18 @@ final class RunReader {
         readBlockValue();
     }
 
-    private void readEntry(EntryRef entry, boolean hasSymbols) throws IOException {
-        if (hasSymbols) {
-            records.readBytes(records.readVarint(), entry);
+    private void readKey(int sharedCount) throws IOException {
+        if (sharedCount == 0) {
+            RunWriter.readEntry(records, keyHasSymbols, key);
+        } else if (keyHasSymbols) {
+            if (key.bytes != keyBytes) {
+                OutputBuffer.copyWords(key.bytes, key.offset, keyBytes, 0, sharedCount);
+            }
+            records.readBytes(records.readVarint(), keySuffix);
+            OutputBuffer.copyWords(keySuffix.bytes, keySuffix.offset, keyBytes, sharedCount, keySuffix.length);
+            key.setBytes(keyBytes, 0, sharedCount + keySuffix.length);
         } else {
-            entry.value = records.readSignedVarint();
+            key.value += records.readSignedVarint();
         }
     }
 

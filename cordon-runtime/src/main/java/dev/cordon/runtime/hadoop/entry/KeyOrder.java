@@ -196,6 +196,15 @@ public final class KeyOrder {
             this.form = form;
         }
 
+        /** Under a natural order: with {@link #getSecondWord}, the key's first 16 bytes as unsigned numbers that sort alike. */
+        public long getFirstWord() {
+            return prefix;
+        }
+
+        public long getSecondWord() {
+            return secondWord;
+        }
+
         public SortKey set(EntryRef key) {
             entry = key;
             try {
