@@ -3,7 +3,6 @@ package dev.cordon.untrusted.member;
 import com.google.protobuf.ByteString;
 import dev.cordon.protocol.group.FetchFragmentsRequest;
 import dev.cordon.protocol.group.Fragment;
-import dev.cordon.protocol.group.MemberServiceGrpc;
 import dev.cordon.protocol.link.LinkLimits;
 import dev.cordon.protocol.transport.Transport;
 import dev.cordon.protocol.untrusted.MergeRange;
@@ -15,8 +14,6 @@ import dev.cordon.runtime.ThreadCpuTime;
 import dev.cordon.runtime.UnusableResultException;
 import dev.cordon.runtime.combine.HeldPartials;
 import io.grpc.Status;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,13 +104,16 @@ final class MergeRunner implements AutoCloseable {
                 .setJobId(task.getJobs(0).getJobId())
                 .setRange(range.toBuilder().clearHolders())
                 .build();
+        FragmentFetcher fetcher = new FragmentFetcher(HOLDER_TIMEOUT);
         List<Callable<List<Fragment>>> fetches = new ArrayList<>();
         // Each range starts at another holder, so that all of them partition at once.
         int holderCount = range.getHoldersCount();
         int firstIndex = (int) ((long) range.getRangeIndex() * holderCount / range.getRangeCount());
         for (int index = 0; index < holderCount; index++) {
             PartialHolder holder = range.getHolders((firstIndex + index) % holderCount);
-            fetches.add(() -> fetchFragments(holder, request));
+            fetches.add(() -> fetcher.fetchFragments(
+                    transport.getChannel(holder.getWorkerId()),
+                    request.toBuilder().addAllTaskIds(holder.getTaskIdsList()).build()));
         }
         boolean runsAlone = range.getHoldersList().stream()
                         .mapToInt(PartialHolder::getTaskIdsCount)
@@ -138,24 +138,6 @@ final class MergeRunner implements AutoCloseable {
             fragments.removeIf(ByteString::isEmpty);
             result.setPartial(held.mergeFragments(fragments, range.getRangeIndex(), range.getRangeCount()))
                     .setFailed(false);
-        }
-    }
-
-    private List<Fragment> fetchFragments(PartialHolder holder, FetchFragmentsRequest request)
-            throws InterruptedException, StatusException, TimeoutException {
-        BlockingClientCall<?, Fragment> call = MemberServiceGrpc.newBlockingV2Stub(
-                        transport.getChannel(holder.getWorkerId()))
-                .fetchFragments(request.toBuilder()
-                        .addAllTaskIds(holder.getTaskIdsList())
-                        .build());
-        try {
-            List<Fragment> fragments = new ArrayList<>();
-            for (Fragment next; (next = call.read(HOLDER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) != null; ) {
-                fragments.add(next);
-            }
-            return fragments;
-        } finally {
-            call.cancel("The fetch has ended", null);
         }
     }
 
