@@ -7,6 +7,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.regex.MatchResult;
@@ -131,6 +132,14 @@ class DifferentialTest {
                 }
             }
         }
+    }
+
+    @Test
+    void ordersAnchorsWhoseGramsAreFoundInAnotherOrder() {
+        GramIndex index = new GramIndex();
+        index.addPrefilter(Objects.requireNonNull(
+                analyzeNow(Pattern.compile("eeeezqxj|eezq")).prefilter()));
+        assertThat(index.listAnchors("eeeezqxj-eeeezqxj")[0]).containsExactly(0, 2, 9, 11);
     }
 
     @Test

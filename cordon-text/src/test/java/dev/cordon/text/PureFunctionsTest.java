@@ -8,17 +8,30 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 
 class PureFunctionsTest {
     static final class Functions {
         private static final Set<String> WORDS = Set.of("one");
+        private static final Set<String> OTHER_WORDS = Set.of("other");
 
         static int countWords(String text) {
             int count = 0;
             for (String word : text.split(" ", -1)) {
                 count += WORDS.contains(word) ? 1 : 0;
+            }
+            return count;
+        }
+
+        static int countOtherWords(String text) {
+            int count = 0;
+            for (String word : text.split(" ", -1)) {
+                count += OTHER_WORDS.contains(word) ? 1 : 0;
             }
             return count;
         }
@@ -62,11 +75,24 @@ class PureFunctionsTest {
                 .isNotEqualTo(hashFunction("countWords", "one"));
     }
 
-    /** Hashes a method of {@link Functions} with {@code word} as the table's content. */
+    @Test
+    void hashTellsTablesApartButIgnoresTheirNames() {
+        assertThat(hashFunction("countWords", "one"))
+                .isEqualTo(hashFunction("countWords", "one", "RENAMED"))
+                .isNotEqualTo(hashFunction("countOtherWords", "one"));
+    }
+
     private static @Nullable String hashFunction(String name, String word) {
+        return hashFunction(name, word, "WORDS");
+    }
+
+    /** Hashes a method of {@link Functions} with {@code word} as the table's content. */
+    private static @Nullable String hashFunction(String name, String word, String tableName) {
         ClassNode node = new ClassNode();
         try {
-            new ClassReader(Functions.class.getName()).accept(node, 0);
+            String table = Type.getInternalName(Functions.class) + ".WORDS";
+            new ClassReader(Functions.class.getName())
+                    .accept(new ClassRemapper(node, new SimpleRemapper(Opcodes.ASM9, table, tableName)), 0);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -74,6 +74,22 @@ class TokensTest {
     }
 
     @Test
+    void skipsNothingUnderALocaleWithCaseRules() {
+        Tokens tokens = cutTokens("I i");
+        String dotless = String.valueOf(Fingerprints.computeFingerprint("\u0131"));
+        Locale previous = Locale.getDefault();
+        Locale.setDefault(Locale.of("tr"));
+        try {
+            assertThat(TokenSkipping.skipAbsent(tokens.iterator(), dotless, dotless, dotless, true))
+                    .isZero();
+            assertThat(TokenSkipping.addAll(tokens.iterator(), new FilteredHashSet<>(), true))
+                    .isZero();
+        } finally {
+            Locale.setDefault(previous);
+        }
+    }
+
+    @Test
     void convertsCaseAsTheJdkDoes() {
         for (int round = 0; round < 500; round++) {
             StringBuilder builder = new StringBuilder();
