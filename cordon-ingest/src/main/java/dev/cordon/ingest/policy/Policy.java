@@ -8,7 +8,6 @@ import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.protocol.files.ColumnClass;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -112,29 +111,22 @@ public record Policy(
         return result;
     }
 
-    /**
-     * The class that a field has from the paths above it that only a period in its name spells, as in a flattened export.
-     * Those can only tighten a class, so this is public if the policy lists the field itself, or none of them.
-     */
-    public ColumnClass getFlattenedClass(String path) {
-        String name = normalizeName(path);
-        ColumnClass result = ColumnClass.COLUMN_CLASS_PUBLIC;
-        for (String prefix : columns.containsKey(name) ? List.<String>of() : listPrefixes(name)) {
-            if (result != ColumnClass.COLUMN_CLASS_SENSITIVE
-                    && (columns.containsKey(prefix) || prefix.equals(labelColumn))) {
-                result = getColumnClass(prefix);
-            }
-        }
-        return result;
+    /** The paths that have a class of their own. */
+    public PathSet indexListedPaths() {
+        return new PathSet(Stream.concat(columns.keySet().stream(), Stream.ofNullable(labelColumn))
+                .toList());
     }
 
-    /** The paths above the normalized {@code path}, outermost first. */
-    public static List<String> listPrefixes(String path) {
-        List<String> prefixes = new ArrayList<>();
-        for (int end = path.indexOf('.', 1); end >= 0; end = path.indexOf('.', end + 1)) {
-            prefixes.add(path.substring(0, end));
-        }
-        return prefixes;
+    /**
+     * The class that a field has from the listed paths that its name {@linkplain FieldPath spells}, as in a flattened export.
+     * Those can only tighten a class, so this is public if the policy lists the field itself, or none of them.
+     *
+     * @param listedPaths from {@link #indexListedPaths}
+     */
+    public ColumnClass getFlattenedClass(String columnName, PathSet listedPaths) {
+        FieldPath path = FieldPath.parse(columnName);
+        List<String> names = columns.containsKey(path.name()) ? List.of() : listedPaths.listEnclosingNames(path);
+        return names.isEmpty() ? ColumnClass.COLUMN_CLASS_PUBLIC : getNestedClass(names);
     }
 
     public static ColumnClass selectStricterClass(ColumnClass first, ColumnClass second) {

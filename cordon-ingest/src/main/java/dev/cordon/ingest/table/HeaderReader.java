@@ -6,6 +6,7 @@ import dev.cordon.format.BlockLimits;
 import dev.cordon.format.ByteOrderMark;
 import dev.cordon.format.typed.RecordType;
 import dev.cordon.ingest.InvalidInputException;
+import dev.cordon.ingest.policy.PathSet;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.Policy.Format;
 import dev.cordon.protocol.files.Table;
@@ -31,6 +32,7 @@ final class HeaderReader {
             Pattern.compile("\\x1F\\x8B|BZh\\d1AY&SY|\\(\\xB5/\\xFD|\\xFD7zXZ|PK\\x03\\x04");
 
     private final Policy policy;
+    private final PathSet listedPaths;
     private final Charset encoding;
     private final byte[] head;
     private final int start;
@@ -40,6 +42,7 @@ final class HeaderReader {
 
     HeaderReader(Policy policy, Charset encoding, byte[] head) {
         this.policy = policy;
+        listedPaths = policy.indexListedPaths();
         this.encoding = encoding;
         this.head = head;
         start = head.length > ByteOrderMark.LENGTH && ByteOrderMark.isPrefixOf(head, 0, head.length)
@@ -180,7 +183,8 @@ final class HeaderReader {
                             columns,
                             index,
                             column -> Policy.selectStricterClass(
-                                    policy.getNestedClass(column.paths()), policy.getFlattenedClass(column.name()))));
+                                    policy.getNestedClass(column.paths()),
+                                    policy.getFlattenedClass(column.name(), listedPaths))));
         }
         return new Header(new Schema(table.build(), policy), header.end());
     }
@@ -213,8 +217,8 @@ final class HeaderReader {
             }
             table.addColumns(TableColumn.newBuilder()
                     .setName(name)
-                    .setColumnClass(
-                            Policy.selectStricterClass(policy.getColumnClass(name), policy.getFlattenedClass(name)))
+                    .setColumnClass(Policy.selectStricterClass(
+                            policy.getColumnClass(name), policy.getFlattenedClass(name, listedPaths)))
                     .setHoldsLabels(Policy.normalizeName(name).equals(policy.labelColumn())));
         }
         return table;

@@ -9,6 +9,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.cordon.format.RecordLayout.JsonMembers;
 import dev.cordon.ingest.InvalidInputException;
+import dev.cordon.ingest.policy.PathSet;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.protocol.files.TableColumn;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class JsonColumns {
     private static final int MIN_SUBJECTS_PER_NAME = 8;
 
     private final Policy policy;
+    private final PathSet listedPaths;
     private final Member sample = new Member("");
     private final List<TableColumn> columns = new ArrayList<>();
     /** The normalized paths of the policy's columns, and of the members above them. */
@@ -58,6 +60,7 @@ public final class JsonColumns {
     /** {@code lines} is at the start of the file. */
     JsonColumns(Policy policy, RecordParser lines) {
         this.policy = policy;
+        listedPaths = policy.indexListedPaths();
         for (int count = 0; count < SAMPLE_RECORDS && lines.parseNextRecord(); count++) {
             Member record = new Member("");
             try (JsonParser parser = JsonLinesParser.JSON.createParser(lines.getFieldText(0))) {
@@ -237,8 +240,8 @@ public final class JsonColumns {
             TableColumn.Builder column = TableColumn.newBuilder()
                     .setName(path)
                     .setDepth(parentPaths.size())
-                    .setColumnClass(
-                            Policy.selectStricterClass(policy.getMemberClass(paths), policy.getFlattenedClass(path)))
+                    .setColumnClass(Policy.selectStricterClass(
+                            policy.getMemberClass(paths), policy.getFlattenedClass(path, listedPaths)))
                     .setHoldsLabels(Policy.normalizeName(path).equals(policy.labelColumn()));
             columns.add(column.build());
             if (!member.children().isEmpty()) {

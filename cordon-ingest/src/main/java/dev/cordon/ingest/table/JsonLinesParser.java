@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.primitives.Ints;
 import dev.cordon.format.RecordLayout.JsonMembers;
+import dev.cordon.ingest.policy.FieldPath;
 import dev.cordon.ingest.policy.Policy;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -41,9 +42,9 @@ final class JsonLinesParser extends LineParser {
 
     private final BitSet classifiesMembers = new BitSet();
     private final int[] sampledMembers;
-    /** The label and the subject columns, if their paths have a period and so can be spelled in several ways. */
-    private final int[] dottedKeys;
-    /** The columns without members whose paths are above one of {@link #dottedKeys}. */
+    /** The keys, which are the label and the subject. */
+    private final Map<Integer, PathSpellings> keysByColumn = new HashMap<>();
+    /** The columns that {@linkplain PathSpellings#isReachedBy reach} a key by another spelling than that of its column. */
     private final BitSet keyParents = new BitSet();
 
     private boolean mayRespellKey;
@@ -104,10 +105,13 @@ final class JsonLinesParser extends LineParser {
             childrenByName.add(children);
         }
         labelColumn = schema.getLabelColumn();
-        dottedKeys = IntStream.of(labelColumn, schema.getSubjectColumn())
-                .filter(key -> key >= 0 && schema.getColumn(key).name().contains("."))
-                .toArray();
-        for (int column = 0; dottedKeys.length > 0 && column < memberNames.length; column++) {
+        IntStream.of(labelColumn, schema.getSubjectColumn())
+                .filter(key -> key >= 0)
+                .forEach(key -> keysByColumn.put(
+                        key,
+                        new PathSpellings(
+                                schema.getPolicy(), schema.getColumn(key).name())));
+        for (int column = 0; column < memberNames.length; column++) {
             keyParents.set(
                     column,
                     !schema.enclosesSubjectOrLabel(column)
@@ -188,10 +192,9 @@ final class JsonLinesParser extends LineParser {
             int column = findChild(parent, name);
             boolean leadsToKey = column >= 0
                     ? keyParents.get(column)
-                    : dottedKeys.length > 0
-                            && leadsToKey(
-                                    (parent < 0 ? "" : schema.getColumn(parent).name() + ".")
-                                            + Policy.normalizeName(name));
+                    : !keysByColumn.isEmpty()
+                            && (parent < 0 || keyParents.get(parent) || schema.enclosesSubjectOrLabel(parent))
+                            && leadsToKey(getMemberPath(parent, name));
             mayRespellKey |= leadsToKey;
             if (column < 0 && leadsToKey) {
                 isStorable &= !isDamagedName(parent, name);
@@ -199,6 +202,16 @@ final class JsonLinesParser extends LineParser {
                 throw new JsonParseException(parser, "A member's name is repeated or damaged");
             }
             parser.nextToken();
+            if (column < 0
+                    && leadsToKey
+                    && keysByColumn.get(labelColumn) instanceof PathSpellings label
+                    && label.isSpelledBy(FieldPath.parse(getMemberPath(parent, name)))) {
+                // The columns that a label names are no labeled values.
+                readScalars(parser, parent).stream()
+                        .filter(value -> schema.listLabeledColumns(value).anyMatch(named -> named < 0))
+                        .forEach(value -> addLabeledValue(parent, value));
+                continue;
+            }
             if (column < 0) {
                 if (parent >= 0) {
                     mapKeysByColumn.openTexts(parent).add(name);
@@ -216,20 +229,26 @@ final class JsonLinesParser extends LineParser {
         }
     }
 
+    private String getMemberPath(int parent, String name) {
+        return (parent < 0 ? "" : schema.getColumn(parent).name() + ".") + Policy.normalizeName(name);
+    }
+
     private boolean leadsToKey(String path) {
-        return Arrays.stream(dottedKeys)
-                .anyMatch(
-                        key -> PathSpellings.leadsTo(path, schema.getColumn(key).name()));
+        for (PathSpellings key : keysByColumn.values()) {
+            if (key.mayBeReachedBy(path) && key.isReachedBy(FieldPath.parse(path))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Every spelling of the label's path is a label, and every spelling of the subject's a subject. */
     private void readKeySpellings() throws IOException {
-        for (int key : dottedKeys) {
-            Set<String> values =
-                    PathSpellings.listValues(line, schema.getColumn(key).name());
+        for (Map.Entry<Integer, PathSpellings> key : keysByColumn.entrySet()) {
+            Set<String> values = key.getValue().listValues(line, "");
             if (!values.isEmpty()) {
-                nestedValues.removeColumn(key);
-                nestedValues.openTexts(key).addAll(values);
+                nestedValues.removeColumn(key.getKey());
+                nestedValues.openTexts(key.getKey()).addAll(values);
             }
         }
     }
@@ -384,7 +403,7 @@ final class JsonLinesParser extends LineParser {
             if (containerColumns.get(column) && !classifiesMembers.get(column)) {
                 status = Status.MISQUOTED;
                 // The policy's path was bound to a member with a period in its name, but may mean these values too.
-                if (schema.getPolicy().namesMemberOf(schema.getColumn(column).name())) {
+                if (schema.enclosesNamedPath(column)) {
                     addLabeledValues(column, values);
                 }
             }

@@ -20,8 +20,10 @@ import java.util.stream.IntStream;
  * A policy that names such a field means its type, so all files of one policy must agree on them.
  */
 public final class PositionalFields {
-    private static final Pattern NAME = Pattern.compile("(?:member|_col)\\d+");
-    private static final Pattern SEGMENT = Pattern.compile("(?:^|\\.)" + NAME.pattern() + "(?=\\.|$)");
+    private static final Pattern BRANCH_NAME = Pattern.compile("member\\d+");
+    private static final Pattern HIVE_NAME = Pattern.compile("_col\\d+");
+    private static final Pattern SEGMENT =
+            Pattern.compile("(?:^|\\.)(?:" + BRANCH_NAME + "|" + HIVE_NAME + ")(?=\\.|$)");
 
     /** For the path of each parent of such fields, the first file that has it. */
     private final Map<String, Parent> parentsByPath = new HashMap<>();
@@ -76,13 +78,25 @@ public final class PositionalFields {
     private static void addFields(RecordNode node, String parentPath, Map<String, List<RecordNode>> fieldsByPath) {
         String name = Policy.normalizeName(node.name());
         String path = name.isEmpty() || parentPath.isEmpty() ? parentPath + name : parentPath + "." + name;
+        boolean isUnion = isUnion(node);
         fieldsByPath.put(
                 path,
                 node.children().stream()
-                        .filter(child ->
-                                NAME.matcher(Policy.normalizeName(child.name())).matches())
+                        .filter(child -> hasName(child, isUnion ? BRANCH_NAME : HIVE_NAME))
                         .toList());
         node.children().forEach(child -> addFields(child, path, fieldsByPath));
+    }
+
+    /** Avro's and Spark's converters write a union as a struct of this form, so that counts as one too. */
+    private static boolean isUnion(RecordNode node) {
+        return node.children().stream().anyMatch(child -> child.name().equalsIgnoreCase(RecordNode.getBranchName(0)))
+                && node.children().stream()
+                        .allMatch(child ->
+                                hasName(child, BRANCH_NAME) || child.name().equalsIgnoreCase("tag"));
+    }
+
+    private static boolean hasName(RecordNode node, Pattern name) {
+        return name.matcher(Policy.normalizeName(node.name())).matches();
     }
 
     /** A union's string and enum, or two of its enums, could have changed places unnoticed. */

@@ -10,6 +10,8 @@ import dev.cordon.format.typed.RecordType;
 import dev.cordon.format.typed.ValueType;
 import dev.cordon.ingest.InvalidInputException;
 import dev.cordon.ingest.policy.Domain;
+import dev.cordon.ingest.policy.FieldPath;
+import dev.cordon.ingest.policy.PathSet;
 import dev.cordon.ingest.policy.Policy;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.protocol.files.ColumnClass;
@@ -62,6 +64,11 @@ public final class Schema {
     private final Column[] columns;
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final Map<String, Integer> indexBySimpleName = new HashMap<>();
+    private final LabelColumns labelColumns;
+    private final List<EmbeddedPath> embeddedPaths = new ArrayList<>();
+    /** The columns without members that are above a listed path of a stricter class. */
+    private final BitSet enclosesStricterPath = new BitSet();
+
     private final int labelColumn;
     private final int subjectColumn;
     private final byte[][] nullMarkers;
@@ -128,6 +135,10 @@ public final class Schema {
                 .sorted()
                 .toList()
                 .hashCode();
+        List<FieldPath> fieldPaths = table.getColumnsList().stream()
+                .map(column -> FieldPath.parse(column.getName()))
+                .toList();
+        PathSet matchWords = new PathSet(policy.matchWords());
         for (int index = 0; index < columns.length; index++) {
             TableColumn column = table.getColumns(index);
             String name = Policy.normalizeName(column.getName());
@@ -147,8 +158,10 @@ public final class Schema {
                                             recordType.getColumns(),
                                             index,
                                             typed -> policy.getNestedClass(typed.paths()))),
-                    Stream.concat(paths.stream(), Policy.listPrefixes(name).stream())
-                            .anyMatch(policy.matchWords()::contains),
+                    paths.stream().anyMatch(policy.matchWords()::contains)
+                            || !matchWords
+                                    .listEnclosingNames(fieldPaths.get(index))
+                                    .isEmpty(),
                     paths.stream().anyMatch(policy.commonValues()::contains),
                     Hashing.farmHashFingerprint64()
                             .hashUnencodedChars(name + namesHash)
@@ -158,25 +171,46 @@ public final class Schema {
             indexBySimpleName.putIfAbsent(simplifyName(name), index);
         }
         indexBySimpleName.remove("");
-        addFlattenedPaths();
-        labelColumn = policy.labelColumn() == null ? -1 : findColumn(policy.labelColumn());
+        addStricterPaths(fieldPaths);
+        if (policy.labelColumn() != null) {
+            addFlattenedPaths(fieldPaths);
+        }
+        labelColumns = new LabelColumns(policy, fieldPaths, this::holdsShape);
+        labelColumn = indexByName.getOrDefault(policy.labelColumn(), labelColumns.findFirstColumn());
         subjectColumn = policy.subject() == null ? -1 : findColumn(policy.subject());
         nullMarkers = policy.nullMarkers().stream()
                 .map(marker -> marker.getBytes(encoding))
                 .toArray(byte[][]::new);
     }
 
-    /** A label covers every spelling of its path: the columns whose names start with it, and the JSON value that may hold it. */
-    private void addFlattenedPaths() {
+    private void addStricterPaths(List<FieldPath> paths) {
+        PathSet listedPaths = policy.indexListedPaths();
         for (int index = 0; index < columns.length; index++) {
-            for (String prefix : Policy.listPrefixes(columns[index].name())) {
-                if (indexesByPath.containsKey(prefix)) {
-                    indexesByPath.put(prefix, index);
+            ColumnClass columnClass = columns[index].columnClass();
+            for (FieldPath below : listedPaths.listPathsBelow(paths.get(index))) {
+                if (!isStructure(index)
+                        && Policy.selectStricterClass(columnClass, policy.getColumnClass(below.name()))
+                                != columnClass) {
+                    enclosesStricterPath.set(index);
+                    embeddedPaths.add(EmbeddedPath.create(index, paths.get(index), -1, below));
                 }
-                if (policy.format() == Policy.Format.JSONL
-                        && indexByName.get(prefix) instanceof Integer outer
-                        && !isStructure(outer)) {
-                    indexesByPath.put(columns[index].name(), outer);
+            }
+        }
+    }
+
+    /** A label covers every spelling of its path: the columns whose names start with it, and the value that may hold it. */
+    private void addFlattenedPaths(List<FieldPath> paths) {
+        PathSet labelPaths = new PathSet(indexesByPath.keySet());
+        for (int index = 0; index < columns.length; index++) {
+            FieldPath path = paths.get(index);
+            for (String enclosing : labelPaths.listEnclosingNames(path)) {
+                indexesByPath.put(enclosing, index);
+            }
+            for (FieldPath below : isStructure(index) ? List.<FieldPath>of() : labelPaths.listPathsBelow(path)) {
+                if (policy.format() == Policy.Format.JSONL) {
+                    indexesByPath.put(below.name(), index);
+                } else if (indexByName.get(below.name()) instanceof Integer inner && !columns[inner].isSensitive()) {
+                    embeddedPaths.add(EmbeddedPath.create(index, path, inner, below));
                 }
             }
         }
@@ -230,7 +264,20 @@ public final class Schema {
 
     /** Whether the column's class applies to the values within an array or object of JSON Lines. */
     boolean classifiesMembers(int index) {
-        return policy.releasesMembers(pathsByColumn.get(index)) && !policy.namesMemberOf(columns[index].name());
+        return policy.releasesMembers(pathsByColumn.get(index)) && !enclosesNamedPath(index);
+    }
+
+    /** Whether the policy names a path below a column without members, and so may mean the values within it. */
+    boolean enclosesNamedPath(int index) {
+        return enclosesStricterPath.get(index) || policy.namesMemberOf(columns[index].name());
+    }
+
+    public List<EmbeddedPath> getEmbeddedPaths() {
+        return embeddedPaths;
+    }
+
+    public LabelColumns getLabelColumns() {
+        return labelColumns;
     }
 
     IntStream listSampledMembers() {
@@ -394,8 +441,7 @@ public final class Schema {
 
     /** The indexes of the columns that a record's {@code label} names, with -1 for '*' and for an unknown name. */
     public IntStream listLabeledColumns(String label) {
-        boolean isList = labelColumn >= 0 && isRepeated(labelColumn);
-        return Stream.of(label.split(isList ? "[;,\"]" : ";", -1))
+        return Stream.of(label.split(";", -1))
                 .filter(name -> !name.isBlank())
                 .map(name ->
                         name.strip().equals("*") ? Set.<Integer>of() : indexesByPath.get(Policy.normalizeName(name)))
@@ -417,7 +463,7 @@ public final class Schema {
         return PUNCTUATION.matcher(Policy.normalizeName(name)).replaceAll("");
     }
 
-    /** The index of the policy's label_column, or -1. */
+    /** The index of the policy's label_column, or else of one that flattens it, or -1. */
     public int getLabelColumn() {
         return labelColumn;
     }

@@ -1,5 +1,6 @@
 package dev.cordon.ingest.label.record;
 
+import dev.cordon.ingest.table.EmbeddedPath;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Schema;
 import java.util.Arrays;
@@ -12,15 +13,20 @@ public final class FieldLabels {
     private final boolean[] sensitive;
     private final boolean[] labeled;
     private final boolean[] holdsValues;
+    private final EmbeddedPath[] embeddedPaths;
     private @Nullable RecordParser record;
+    private boolean isWhollyLabeled;
 
     FieldLabels(Schema schema) {
         this.schema = schema;
+        embeddedPaths = schema.getEmbeddedPaths().toArray(EmbeddedPath[]::new);
         sensitive = new boolean[schema.getColumnCount()];
         labeled = new boolean[sensitive.length];
         holdsValues = new boolean[sensitive.length];
         for (int column = 0; column < sensitive.length; column++) {
-            holdsValues[column] = column != schema.getLabelColumn() && !schema.holdsShape(column);
+            holdsValues[column] =
+                    !schema.getColumn(column).name().equals(schema.getPolicy().labelColumn())
+                            && !schema.holdsShape(column);
             sensitive[column] = schema.getColumn(column).isSensitive();
         }
     }
@@ -29,16 +35,21 @@ public final class FieldLabels {
     public boolean readLabels(RecordParser aligned) {
         record = aligned;
         System.arraycopy(sensitive, 0, labeled, 0, labeled.length);
-        int labelColumn = schema.getLabelColumn();
-        if (labelColumn >= 0 && aligned.getFieldLength(labelColumn) > 0 && !schema.isNullMarker(aligned, labelColumn)) {
-            for (int column :
-                    schema.listLabeledColumns(aligned.getFieldText(labelColumn)).toArray()) {
+        isWhollyLabeled = false;
+        String label = schema.getLabelColumns().readLabel(schema, aligned);
+        if (!label.isEmpty()) {
+            for (int column : schema.listLabeledColumns(label).toArray()) {
                 if (column < 0) {
                     Arrays.fill(labeled, true);
+                    isWhollyLabeled = true;
                     return false;
                 }
                 labeled[column] = true;
             }
+        }
+        for (EmbeddedPath path : embeddedPaths) {
+            labeled[path.column()] |= (path.innerColumn() < 0 || labeled[path.innerColumn()])
+                    && path.mayOccurIn(aligned.getFieldText(path.column()));
         }
         return true;
     }
@@ -47,12 +58,18 @@ public final class FieldLabels {
     public boolean holdsLabeledValue(int field) {
         return field >= labeled.length
                 || (labeled[field]
-                        && holdsValues[field]
+                        && holdsValues(field)
                         && !schema.isNullMarker(Objects.requireNonNull(record), field));
     }
 
     public boolean holdsLabeledNullMarker(int field) {
-        return !holdsLabeledValue(field) && labeled[field] && holdsValues[field];
+        return !holdsLabeledValue(field) && labeled[field] && holdsValues(field);
+    }
+
+    /** A column that is only named like the label's may hold data, which then reads as an unknown name. */
+    private boolean holdsValues(int column) {
+        return holdsValues[column]
+                && (isWhollyLabeled || !schema.getLabelColumns().holdsLabels(column));
     }
 
     public boolean isLabeled(int column) {
