@@ -19,16 +19,30 @@ None was timed. They were compared by what they leave open.
 
 ## Design
 
-- `KeptFields` knows a field by the hash of its record, or of its subject and text. The text alone would turn one labeled `Flu` into all of them.
+- `KeptFields` knows a field by its text, unless the old version also showed that: one labeled `Flu` must not withhold all of them, which would tell the pool what is labeled.
+  Such a field, and a short one, is known by the hash of its record, or of its subject and text.
 - It applies only if a purge has removed dictionary segments since the file was sanitized, or if a reload replaces a file with withdrawals. `has_kept_fields` and
   `has_purged_fields` pass the condition on, but only while some field has no other reason, so most files leave this state at their next version.
 - Such a purge gives the dictionary a new version, so that a running relabel starts over.
 - A `release` sanitizes only a file that was never released, or that precedes the upgrade. Any other keeps its blocks and withdrawals, and the catalog starts a search for later labels. After a restore it therefore writes no block.
 
+## Comparing a reload
+
+A reload may be sanitized against a label before any search has withdrawn the column, as when both come in one command. None of these options was timed either.
+
+| Option | Why not |
+|---|---|
+| Wait for the search of the old version | It costs as much as labeling wherever the index is missing, and a held file is not searched. |
+| Treat every column with a match as withdrawn | Most blocks of notes have one. |
+| **Look for the new version's matching fields in the old one** | Chosen. It needs no dictionary, and reads only the changed blocks and the columns that have a match. |
+
+`MatchedFields` holds the hashes of the fields that the dictionary withheld, with the subject's if the match depends on that. If an old block showed one, the file is sanitized
+once more, with that column of that block kept. An old block that is unreadable must not prevent its own repair, so each column with a match is then withheld from the whole file.
+
 ## What it leaves
 
 - A new file, an edited note, or a file that is deleted and ingested again is matched only against what is still labeled. No design can do more once the hashes are erased.
 - For a file that precedes a purge, an allowed word releases only the fields that are just that word, and another table's corrected policy releases none.
-- A reload that is sanitized against a label before any search has withdrawn the column still differs from the pool's copy in that field alone, as a relabel does.
+- A reload that adds the labeled value to the record that shows it differs from the pool's copy in that field alone, if the field is `public` or the table has no subject.
 - A reload of a file that precedes a purge makes its withdrawn columns permanent too, until the file is deleted and ingested again.
 - The keys take 32 to 64 bytes for each kept field of one file, on the heap of the process that reads it.

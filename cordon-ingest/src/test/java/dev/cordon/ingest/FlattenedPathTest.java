@@ -134,9 +134,9 @@ class FlattenedPathTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            jsonl, columns: {kin.name: sensitive} | {'kin':'East','kin.name':null}\\n{'kin':'{\\'name\\':\\'Okonkwo\\'}'}\\n{'kin':'Okonkwo'}
+            jsonl, columns: {kin.name: sensitive} | {'kin':'East','kin.name':null}\\n{'kin':'{\\'name\\':\\'Okonkwo\\'}'}\\n{'x':'Okonkwo'}
             jsonl, columns: {kin: public, kin.name: sensitive} | {'kin':'East','kin.name':null}\\n{'kin':'[{\\'name\\':\\'Okonkwo\\'}]'}
-            csv, columns: {kin.name: sensitive} | kin,kin.name\\nEast,\\n'{''name'':''Okonkwo''}',\\nOkonkwo,
+            csv, columns: {kin.name: sensitive} | kin,kin.name,x\\nEast,,\\n'{''name'':''Okonkwo''}',,\\nWest,,Okonkwo
             csv, columns: {kin.name: sensitive} | kin,kin.name\\nEast,\\nRow(name=Okonkwo),
             csv, columns: {kin.name: sensitive} | kin,kin.name\\nEast,\\n<name>Okonkwo</name>,
             csv, columns: {kin.name: sensitive}, optional: [kin.name] | x,kin[0]\\n1,East\\n2,{Okonkwo}

@@ -93,6 +93,25 @@ final class ExistingFiles {
         return options.hold() || (existingByPath.get(path) instanceof FileEntry existing && existing.getHeld());
     }
 
+    /** Whether the pool can have no row of a changed file, so that its release may sanitize it again. */
+    boolean isUnsent(String path) {
+        return isHeld(path)
+                && !(existingByPath.get(path) instanceof FileEntry existing
+                        && existing.hasTable()
+                        && !existing.getIsUnsent());
+    }
+
+    /** The {@code ingested} files that withhold a column of their earlier rows for the first time. */
+    List<String> listWithdrawnPaths(List<FileEntry> ingested) {
+        return ingested.stream()
+                .filter(file -> file.getTable().getHasKeptFields()
+                        && !file.getTable().getHasPurgedFields()
+                        && existingByPath.get(file.getPath()) instanceof FileEntry existing
+                        && !existing.getTable().getHasKeptFields())
+                .map(FileEntry::getPath)
+                .toList();
+    }
+
     private boolean isIdentical(ScannedFile file, FileEntry existing) throws InvalidInputException {
         boolean sameContent = existing.getContentHash().equals(file.contentHash());
         if (!sameContent && !options.replace()) {

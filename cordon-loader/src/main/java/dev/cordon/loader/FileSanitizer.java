@@ -7,7 +7,9 @@ import dev.cordon.ingest.block.BlockJoiner;
 import dev.cordon.ingest.block.LabeledRecords;
 import dev.cordon.ingest.block.PartReader;
 import dev.cordon.ingest.label.KeptFields;
+import dev.cordon.ingest.label.LabelSummary;
 import dev.cordon.ingest.label.Labeler;
+import dev.cordon.ingest.label.MatchedFields;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.loader.FilePasses.Round;
@@ -33,7 +35,9 @@ final class FileSanitizer {
     private final TaskPool calls;
     private final ReplayStream replay;
     private final ScannedFile file;
-    private final KeptFields keptFields;
+    private final @Nullable KeptFields keptFields;
+    private final @Nullable MatchedFields matchedFields;
+    private final LabelSummary summary = new LabelSummary();
     private final HashingInputStream input;
     private final List<Block> blocks = new ArrayList<>();
     private final TaskPool.Sequence<Block> stores;
@@ -43,9 +47,18 @@ final class FileSanitizer {
 
     private record Cutting(BlockCutter cutter, PartReader parts, TaskPool.Sequence<RecordLabels> labelings) {}
 
-    private FileSanitizer(Round round, BlockWriter writer, TaskPool calls, ScannedFile file, ReplayStream replay)
+    private FileSanitizer(
+            Round round,
+            BlockWriter writer,
+            TaskPool calls,
+            ScannedFile file,
+            ReplayStream replay,
+            KeptVersions.Withdrawals found)
             throws IOException {
-        keptFields = round.keptVersions().readFields(file.source().path());
+        keptFields = round.keptVersions().readFields(file.source().path(), found);
+        matchedFields = found.equals(KeptVersions.Withdrawals.NONE)
+                ? round.keptVersions().startComparison(file.source().path())
+                : null;
         this.writer = writer;
         this.calls = calls;
         this.replay = replay;
@@ -61,11 +74,26 @@ final class FileSanitizer {
     /** Returns the stored but unpublished file. */
     static FileEntry sanitizeFile(Round round, BlockWriter writer, TaskPool calls, ScannedFile file)
             throws IOException {
+        return sanitizeFile(round, writer, calls, file, KeptVersions.Withdrawals.NONE);
+    }
+
+    /** Starts over, once, if the earlier version showed a field that now matches. */
+    private static FileEntry sanitizeFile(
+            Round round, BlockWriter writer, TaskPool calls, ScannedFile file, KeptVersions.Withdrawals earlierFound)
+            throws IOException {
+        KeptVersions.Withdrawals found;
         try (ReplayStream replay = new ReplayStream(file.source().opener(), MAX_REPLAYED_BYTES)) {
-            return new FileSanitizer(round, writer, calls, file, replay)
-                    .storeFile()
-                    .build();
+            FileSanitizer sanitizer = new FileSanitizer(round, writer, calls, file, replay, earlierFound);
+            FileEntry entry = sanitizer.storeFile().build();
+            found = sanitizer.matchedFields instanceof MatchedFields matched
+                    ? round.keptVersions().findWithdrawals(entry, matched)
+                    : KeptVersions.Withdrawals.NONE;
+            if (found.equals(KeptVersions.Withdrawals.NONE)) {
+                round.summary().addCounts(sanitizer.summary.getCounts());
+                return entry;
+            }
         }
+        return sanitizeFile(round, writer, calls, file, found);
     }
 
     private FileEntry.Builder storeFile() throws IOException {
@@ -104,14 +132,21 @@ final class FileSanitizer {
                     new BlockCutter(batch.schema(), batch.schema().getPolicy().blockWeight());
             PartReader parts = new PartReader(input, batch.schema(), batch.preambleBytes());
             cutting = new Cutting(cutter, parts, calls.startSequence(labels -> {
-                round.summary().addLabels(batch.schema(), labels);
+                summary.addLabels(batch.schema(), labels);
                 Labeler.recordFraming(labels, framing);
                 storeBlocks(cutter.addLabels(labels), parts);
             }));
         }
-        cutting.labelings()
-                .submitTask(
-                        () -> writer.labelRecords(batch, round.dictionaryIndexHash(), keptFields.listPositions(batch)));
+        cutting.labelings().submitTask(() -> {
+            RecordLabels labels = writer.labelRecords(
+                    batch,
+                    round.dictionaryIndexHash(),
+                    keptFields == null ? new long[0] : keptFields.listPositions(batch));
+            if (matchedFields != null) {
+                matchedFields.addBatch(batch, labels);
+            }
+            return labels;
+        });
     }
 
     private void storeBlocks(List<List<RecordLabels>> cuts, PartReader parts) throws IOException {

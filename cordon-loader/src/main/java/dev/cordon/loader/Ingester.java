@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.cordon.ingest.label.LabelSummary;
 import dev.cordon.ingest.policy.Policy;
+import dev.cordon.loader.KeptVersions.Purpose;
 import dev.cordon.protocol.catalog.BaseDependents;
 import dev.cordon.protocol.catalog.ChangeDictionary;
 import dev.cordon.protocol.catalog.ChangeResult;
@@ -169,10 +170,10 @@ public final class Ingester implements AutoCloseable {
         publication.putAllExpectedVersions(expectedVersions).addAllFiles(existing.getNewlyHeldFiles());
         Result result = runRounds(scanTime.elapsed(), statePaths -> {
             List<FileEntry> ingested =
-                    sanitizeFiles(existing.getChangedFiles(), statePaths, options.hold(), false).stream()
+                    sanitizeFiles(existing.getChangedFiles(), statePaths, options.hold(), Purpose.INGEST).stream()
                             .map(file -> file.toBuilder()
                                     .setHeld(existing.isHeld(file.getPath()))
-                                    .setIsUnsent(existing.isHeld(file.getPath()))
+                                    .setIsUnsent(existing.isUnsent(file.getPath()))
                                     .addAllDictionaryBases(scan.segments().listBases(file.getPath()))
                                     .build())
                             .toList();
@@ -183,9 +184,13 @@ public final class Ingester implements AutoCloseable {
                     statePaths);
             return listOutcomes(ingested, existing.getSkippedFiles(), published, options.hold());
         });
+        for (String path : existing.listWithdrawnPaths(result.ingested())) {
+            progress.reportWarning(path + ": its earlier version showed a value that was labeled later, and may have"
+                    + " left; that column of those rows stays inside until 'cordon relabel'");
+        }
         return publication.getSupersededSegmentPathsCount() == 0
                 ? result
-                : new Result(applyCorrection(result.ingested(), false), result.skipped());
+                : new Result(applyCorrection(result.ingested(), Purpose.REFRESH), result.skipped());
     }
 
     /** The catalog skips a file that a concurrent ingest has published meanwhile. */
@@ -212,7 +217,7 @@ public final class Ingester implements AutoCloseable {
         beginOperation(held.stream().map(FileEntry::getPath).toList());
         // A restored catalog has no merged file.
         merger.mergeIfDue();
-        return refreshFiles(held, true, false);
+        return refreshFiles(held, true, Purpose.REFRESH);
     }
 
     /** Sanitizes the files at or below {@code path} again, with {@code policy} or else their own. Holds are kept. */
@@ -251,7 +256,7 @@ public final class Ingester implements AutoCloseable {
         Scan scan = scanFiles(List.of(sources), beforeByPath, true, true, true);
         Publish.Builder publication = publishSegments(scan, scan.files(), beforeByPath);
         List<FileEntry> after = runRounds(Duration.ZERO, statePaths -> {
-            List<FileEntry> sanitized = sanitizeFiles(scan.files(), statePaths, false, true);
+            List<FileEntry> sanitized = sanitizeFiles(scan.files(), statePaths, false, Purpose.RELABEL);
             return replaceVersions(
                     publication.clone(),
                     policy == null ? before : confirmPolicy(before, sanitized),
@@ -261,7 +266,7 @@ public final class Ingester implements AutoCloseable {
         });
         return Streams.zip(
                         before.stream(),
-                        (publication.getSupersededSegmentPathsCount() == 0 ? after : applyCorrection(after, true))
+                        (publication.getSupersededSegmentPathsCount() == 0 ? after : applyCorrection(after, Purpose.RELABEL))
                                 .stream(),
                         Rescan::new)
                 .toList();
@@ -282,11 +287,11 @@ public final class Ingester implements AutoCloseable {
     }
 
     /** Sanitizes {@code published} again, since they were sanitized against the values that their publication removed. */
-    private List<FileEntry> applyCorrection(List<FileEntry> published, boolean isRelabel) throws IOException {
+    private List<FileEntry> applyCorrection(List<FileEntry> published, Purpose purpose) throws IOException {
         merger.mergeIfDue();
         Map<String, FileEntry> currentByPath =
                 new HashMap<>(catalog.findFiles(Lists.transform(published, FileEntry::getPath), true));
-        refreshFiles(currentByPath.values().stream().filter(FileEntry::hasTable).toList(), false, isRelabel)
+        refreshFiles(currentByPath.values().stream().filter(FileEntry::hasTable).toList(), false, purpose)
                 .forEach(file -> currentByPath.put(file.getPath(), file));
         return published.stream()
                 .map(file -> currentByPath.getOrDefault(file.getPath(), file))
@@ -297,7 +302,7 @@ public final class Ingester implements AutoCloseable {
      * Publishes {@code files} again, after sanitizing those that the dictionary has outdated. A release keeps the blocks
      * that the pool may have, since it could compare two versions. They are searched like any released block instead.
      */
-    private List<FileEntry> refreshFiles(List<FileEntry> files, boolean release, boolean isRelabel) throws IOException {
+    private List<FileEntry> refreshFiles(List<FileEntry> files, boolean release, Purpose purpose) throws IOException {
         return runRounds(Duration.ZERO, statePaths -> {
             String version = DictionaryPaths.computeVersion(statePaths);
             // An upgrade checks no held file against its new rules.
@@ -317,7 +322,7 @@ public final class Ingester implements AutoCloseable {
             }
             Map<String, FileEntry> sanitizedByPath = outdated.isEmpty()
                     ? Map.of()
-                    : Maps.uniqueIndex(sanitizeFiles(outdated, statePaths, false, isRelabel), FileEntry::getPath);
+                    : Maps.uniqueIndex(sanitizeFiles(outdated, statePaths, false, purpose), FileEntry::getPath);
             return replaceVersions(
                     Publish.newBuilder(),
                     files,
@@ -601,7 +606,7 @@ public final class Ingester implements AutoCloseable {
 
     /** Returns the stored but unpublished files. Unless they will be held, a change of the dictionary ends the pass. */
     private List<FileEntry> sanitizeFiles(
-            List<ScannedFile> scanned, List<String> statePaths, boolean hold, boolean isRelabel) throws IOException {
+            List<ScannedFile> scanned, List<String> statePaths, boolean hold, Purpose purpose) throws IOException {
         String version = DictionaryPaths.computeVersion(statePaths);
         SanitizedFiles sanitized = new SanitizedFiles(catalog, version);
         List<ScannedFile> remaining = sanitized.adoptStagedFiles(scanned);
@@ -620,7 +625,7 @@ public final class Ingester implements AutoCloseable {
                 progress.startPass("sanitizing", sources),
                 summary,
                 EarlierBlocks.confirmBlocks(transport, replaced),
-                KeptVersions.selectVersions(storage, replaced, statePaths, isRelabel));
+                KeptVersions.selectVersions(storage, replaced, statePaths, purpose));
         try (FilePasses passes = createPasses(sources, new NewSegments(storage, writerTag))) {
             passes.sanitizeFiles(remaining, round, entry -> {
                 if (sanitized.addFile(entry) && !hold) {

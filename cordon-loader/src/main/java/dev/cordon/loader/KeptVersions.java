@@ -1,5 +1,15 @@
 package dev.cordon.loader;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import dev.cordon.ingest.label.MatchedFields;
+import dev.cordon.protocol.files.FileEntryOrBuilder;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.label.KeptFields;
 import dev.cordon.ingest.table.Schema;
@@ -22,31 +32,80 @@ import java.util.Map;
  * The versions that a round replaces, and whose withheld fields stay withheld. A purge may have taken their cause from the
  * dictionary, and only a relabel returns a withdrawn column, since the pool could compare the two versions.
  *
- * @param filesByPath each with the withdrawals that stay, and with {@code has_purged_fields} if it precedes a purge
+ * @param filesByPath each with the withdrawals that stay, with {@code has_purged_fields} if it precedes a purge, and with
+ *     {@code is_unsent} unless it must be {@linkplain #findWithdrawals compared} with its next version
  */
 record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<String> allowedWords) {
+    /** Why a round sanitizes files. */
+    enum Purpose {
+        INGEST,
+        /** A release, or the end of a correction by an ingest. */
+        REFRESH,
+        RELABEL
+    }
+
+    /**
+     * The columns that a reload finds to show a labeled value before any search has withdrawn them.
+     *
+     * @param wholeColumns those that may do so in an unreadable block
+     */
+    record Withdrawals(Map<String, List<Integer>> columnsBySanitizedId, List<Integer> wholeColumns) {
+        static final Withdrawals NONE = new Withdrawals(Map.of(), List.of());
+    }
+
     static KeptVersions selectVersions(
-            StorageClient storage, Collection<FileEntry> replaced, List<String> statePaths, boolean isRelabel)
+            StorageClient storage, Collection<FileEntry> replaced, List<String> statePaths, Purpose purpose)
             throws IOException {
         CatalogClient catalog = storage.catalog();
-        boolean hasPurged = !replaced.isEmpty() && catalog.getPurgeState().getPurgeCount() > 0;
         long recordedVersion = replaced.isEmpty() ? 0 : readVersion(catalog, DictionaryPaths.LAST_PURGE);
+        long upgradeVersion = replaced.isEmpty() ? 0 : readVersion(catalog, DictionaryPaths.COMPLETE);
         // The purges of an earlier release have left no marker, and preceded the dictionary's upgrade.
-        long purgeVersion = Math.max(recordedVersion, hasPurged ? readVersion(catalog, DictionaryPaths.COMPLETE) : 0);
+        boolean hasPurged = !replaced.isEmpty() && catalog.getPurgeState().getPurgeCount() > 0;
+        long purgeVersion = Math.max(recordedVersion, hasPurged ? upgradeVersion : 0);
+        String dictionaryVersion = DictionaryPaths.computeVersion(statePaths);
         Map<String, FileEntry> filesByPath = new HashMap<>();
         for (FileEntry file : replaced) {
-            boolean precedesPurge = file.getTable().getHasPurgedFields()
-                    || (file.hasTable()
-                            && DictionaryPaths.parseFileVersion(file.getTable().getDictionaryVersion()) < purgeVersion);
-            if (precedesPurge
-                    || (!isRelabel && (file.getTable().getHasKeptFields() || file.getWithdrawnIdsCount() > 0))) {
-                FileEntry.Builder kept = file.toBuilder();
-                kept.getTableBuilder().setHasPurgedFields(precedesPurge);
-                boolean returnsColumns = isRelabel && file.getFirstWithdrawalVersion() >= recordedVersion;
-                filesByPath.put(file.getPath(), (returnsColumns ? kept.clearRemaindersByWithdrawnId() : kept).build());
+            if (!file.hasTable()) {
+                continue;
+            }
+            long version = DictionaryPaths.parseFileVersion(file.getTable().getDictionaryVersion());
+            FileEntry.Builder kept = file.toBuilder()
+                    .setIsUnsent(file.getIsUnsent()
+                            || purpose != Purpose.INGEST
+                            || file.getTable().getDictionaryVersion().equals(dictionaryVersion));
+            kept.getTableBuilder().setHasPurgedFields(file.getTable().getHasPurgedFields() || version < purgeVersion);
+            if (purpose == Purpose.RELABEL && file.getFirstWithdrawalVersion() >= recordedVersion) {
+                kept.clearWithdrawnIds().clearRemaindersByWithdrawnId();
+            } else if (file.getFirstWithdrawalVersion() >= upgradeVersion) {
+                addEmptyRemainders(kept);
+            }
+            if (purpose == Purpose.RELABEL
+                    ? kept.getTable().getHasPurgedFields()
+                    : keepsFields(kept) || !kept.getIsUnsent()) {
+                filesByPath.put(file.getPath(), kept.build());
             }
         }
         return new KeptVersions(storage.blobs(), filesByPath, DictionaryPaths.listAllowedWords(statePaths));
+    }
+
+    /** A search withdraws a block whole when every visible column shows a label. An upgrade does so whatever the columns show. */
+    private static void addEmptyRemainders(FileEntry.Builder file) {
+        for (String sanitizedId : file.getWithdrawnIdsList()) {
+            if (!file.containsRemaindersByWithdrawnId(sanitizedId)) {
+                file.putRemaindersByWithdrawnId(
+                        sanitizedId,
+                        BlockRemainder.newBuilder()
+                                .addAllWithdrawnColumns(
+                                        ContiguousSet.closedOpen(0, file.getTable().getColumnsCount()))
+                                .build());
+            }
+        }
+    }
+
+    private static boolean keepsFields(FileEntryOrBuilder file) {
+        return file.getTable().getHasPurgedFields()
+                || file.getTable().getHasKeptFields()
+                || file.getWithdrawnIdsCount() > 0;
     }
 
     /** Zero if {@code path} does not exist. */
@@ -60,20 +119,75 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
         return filesByPath.getOrDefault(path, FileEntry.getDefaultInstance());
     }
 
-    KeptFields readFields(String path) throws IOException {
-        KeptFields fields = new KeptFields(allowedWords);
+    /** Null if nothing is kept. */
+    @Nullable
+    KeptFields readFields(String path, Withdrawals found) throws IOException {
         FileEntry file = getVersion(path);
-        if (!file.hasTable()) {
-            return fields;
+        if (!keepsFields(file) && found.equals(Withdrawals.NONE)) {
+            return null;
         }
-        Schema schema = Schema.parse(file.getTable());
-        for (Block block : FileBlocks.listMapBlocks(file)) {
-            List<Integer> withdrawnColumns = listWithdrawnColumns(file, block);
-            for (Block part : block.getKind() == BlockKind.BLOCK_KIND_JOINED ? block.getPartsList() : List.of(block)) {
-                fields.addBlock(schema, openBlock(path, part), withdrawnColumns);
-            }
+        KeptFields fields = new KeptFields(Schema.parse(file.getTable()), allowedWords);
+        fields.addWholeColumns(found.wholeColumns());
+        List<Block> blocks = FileBlocks.listMapBlocks(file).stream()
+                .filter(block ->
+                        keepsFields(file) || found.columnsBySanitizedId().containsKey(block.getSanitizedId()))
+                .toList();
+        readBlocks(file, blocks, found, fields::addBlock);
+        if (fields.hasTexts() && found.wholeColumns().isEmpty()) {
+            readBlocks(file, FileBlocks.listMapBlocks(file), found, fields::addShownFields);
         }
         return fields;
+    }
+
+    private void readBlocks(
+            FileEntry file, List<Block> blocks, Withdrawals found, BiConsumer<OriginalBlock, List<Integer>> consumer)
+            throws IOException {
+        for (Block block : blocks) {
+            List<Integer> withdrawnColumns = new ArrayList<>(listWithdrawnColumns(file, block));
+            withdrawnColumns.addAll(found.columnsBySanitizedId().getOrDefault(block.getSanitizedId(), List.of()));
+            for (Block part : listParts(block)) {
+                consumer.accept(openBlock(file.getPath(), part), withdrawnColumns);
+            }
+        }
+    }
+
+    /** Null unless the pool may have the file's version, and the dictionary has changed since that was sanitized. */
+    @Nullable
+    MatchedFields startComparison(String path) throws IOException {
+        FileEntry file = getVersion(path);
+        return file.hasTable() && !file.getIsUnsent() ? new MatchedFields(Schema.parse(file.getTable())) : null;
+    }
+
+    /** Reads only the blocks that {@code next} has changed. */
+    Withdrawals findWithdrawals(FileEntry next, MatchedFields matched) throws IOException {
+        FileEntry file = getVersion(next.getPath());
+        Set<String> unchangedIds = Set.copyOf(Lists.transform(next.getBlocksList(), Block::getSanitizedId));
+        Map<String, List<Integer>> columnsBySanitizedId = new HashMap<>();
+        for (Block block : matched.listColumns().isEmpty() ? List.<Block>of() : FileBlocks.listMapBlocks(file)) {
+            if (block.getRowCount() == 0 || unchangedIds.contains(block.getSanitizedId())) {
+                continue;
+            }
+            Set<Integer> columns = new TreeSet<>(columnsBySanitizedId.getOrDefault(block.getSanitizedId(), List.of()));
+            for (Block part : listParts(block)) {
+                try {
+                    columns.addAll(matched.findShowingColumns(OriginalBlock.open(blobs.readBlob(part))));
+                } catch (InterruptedIOException e) {
+                    throw e;
+                } catch (IOException e) {
+                    // A reload is how a lost block is repaired.
+                    return new Withdrawals(Map.of(), matched.listColumns());
+                }
+            }
+            columns.removeAll(listWithdrawnColumns(file, block));
+            if (!columns.isEmpty()) {
+                columnsBySanitizedId.put(block.getSanitizedId(), List.copyOf(columns));
+            }
+        }
+        return new Withdrawals(columnsBySanitizedId, List.of());
+    }
+
+    private static List<Block> listParts(Block block) {
+        return block.getKind() == BlockKind.BLOCK_KIND_JOINED ? block.getPartsList() : List.of(block);
     }
 
     private OriginalBlock openBlock(String path, Block block) throws IOException {
@@ -87,7 +201,6 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
         }
     }
 
-    /** A block that is withdrawn whole, as by an upgrade, names no column that showed a label. */
     private static List<Integer> listWithdrawnColumns(FileEntry file, Block block) {
         return file.getRemaindersByWithdrawnIdOrDefault(block.getSanitizedId(), BlockRemainder.getDefaultInstance())
                 .getWithdrawnColumnsList();

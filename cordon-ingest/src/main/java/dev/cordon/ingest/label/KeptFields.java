@@ -14,57 +14,120 @@ import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * The fields and records that a file's earlier version withheld. The next version withholds them too, whatever the
- * dictionary says. A field is known by its record, or by its text and its subject.
+ * dictionary says. A field is known by its text alone if no field of the earlier version showed that, and otherwise by its
+ * record, or by its text and its subject.
  */
 public final class KeptFields {
     /** Stands for a column in the position of a record that is left out. */
     static final int WHOLE_RECORD = -1;
 
     private static final HashFunction HASH = Hashing.farmHashFingerprint64();
+    private static final int KEPT = Entries.VALUE;
+    private static final int SHOWN = Entries.PUBLIC_VALUE;
+    private static final int MIN_LETTERS = 3;
+    private static final int MIN_DIGITS = 5;
 
+    private final Schema earlier;
     private final EntrySet keys = new EntrySet();
     private final EntrySet allowedKeys = new EntrySet();
+    private final BitSet wholeColumns = new BitSet();
     private final NormalizedText text = new NormalizedText();
+    private boolean hasTexts;
 
     /** A field that is one of {@code allowedWords} is not kept. */
-    public KeptFields(List<String> allowedWords) {
+    public KeptFields(Schema earlier, List<String> allowedWords) {
+        this.earlier = earlier;
         for (String word : allowedWords) {
             text.setValue(word);
             allowedKeys.addEntry(text.computeKey() | Entries.VALUE);
         }
     }
 
+    /** Keeps every field of these columns of the earlier version, in new records too. */
+    public void addWholeColumns(List<Integer> columns) {
+        columns.forEach(wholeColumns::set);
+    }
+
     /** @param withdrawnColumns the columns whose every field is kept */
-    public void addBlock(Schema schema, OriginalView block, List<Integer> withdrawnColumns) {
+    public void addBlock(OriginalView block, List<Integer> withdrawnColumns) {
         block.getExcludedRecords().forEach(record -> addKey(hashRecord(record.bytes(), 0, record.bytes().length)));
-        BitSet[] rowsByColumn = new BitSet[schema.getColumnCount()];
+        BitSet[] rowsByColumn = listKeptRows(block, withdrawnColumns);
         BitSet rows = new BitSet();
-        for (int column = 0; column < rowsByColumn.length; column++) {
-            rowsByColumn[column] = new BitSet();
-            if (withdrawnColumns.contains(column)) {
-                rowsByColumn[column].set(0, block.getRowCount());
-            } else if (block.getRowCount() > 0 && !schema.getColumn(column).isSensitive()) {
-                IntStream.of(block.getSanitizedView().getWithheldRows(column)).forEach(rowsByColumn[column]::set);
-            }
-            rows.or(rowsByColumn[column]);
-        }
+        List.of(rowsByColumn).forEach(rows::or);
         byte[] bytes = rows.isEmpty() ? new byte[0] : block.readParts().getFirst();
-        RecordParser record = schema.createParser(bytes, 0, bytes.length);
-        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-            record.setRange((int) block.getRowOffset(row), bytes.length);
-            checkState(record.parseNextRecord(), "row %s has no record", row);
+        RecordParser record = earlier.createParser(bytes, 0, bytes.length);
+        parseRows(block, rows, record, bytes.length, row -> {
             long recordHash = hashRecord(bytes, record.getRecordStart(), record.getRecordEnd());
             for (int column = 0; column < rowsByColumn.length; column++) {
                 if (rowsByColumn[column].get(row) && !isAllowed(record, column)) {
-                    addKey(hashField(schema, column, recordHash));
-                    addKey(hashSubjectField(schema, record, column, recordHash));
+                    long textHash = hashText(record, column);
+                    addKey(hashField(column, recordHash));
+                    if (earlier.getSubjectColumn() >= 0) {
+                        addKey(hashField(column, 31 * hashText(record, earlier.getSubjectColumn()) + textHash));
+                    }
+                    if (isSpecific(record.getFieldData(), record.getFieldStart(column), record.getFieldLength(column))) {
+                        addKey(textHash);
+                        hasTexts = true;
+                    }
                 }
             }
+        });
+    }
+
+    /** Whether {@link #addShownFields} can have an effect. */
+    public boolean hasTexts() {
+        return hasTexts;
+    }
+
+    /**
+     * Takes each block again, after all were added. A text that has left stays visible in other records, or the pool would
+     * learn that it is labeled in one.
+     */
+    public void addShownFields(OriginalView block, List<Integer> withdrawnColumns) {
+        BitSet[] rowsByColumn = listKeptRows(block, withdrawnColumns);
+        BitSet rows = new BitSet();
+        rows.set(0, block.getRowCount());
+        byte[] bytes = rows.isEmpty() ? new byte[0] : block.readParts().getFirst();
+        RecordParser record = earlier.createParser(bytes, 0, bytes.length);
+        parseRows(block, rows, record, bytes.length, row -> {
+            for (int column = 0; column < rowsByColumn.length; column++) {
+                if (!earlier.getColumn(column).isSensitive() && !rowsByColumn[column].get(row)) {
+                    long key = Entries.getKey(hashText(record, column));
+                    if (keys.getFlags(key) == KEPT) {
+                        keys.addEntry(key | SHOWN);
+                    }
+                }
+            }
+        });
+    }
+
+    private BitSet[] listKeptRows(OriginalView block, List<Integer> withdrawnColumns) {
+        BitSet[] rowsByColumn = new BitSet[earlier.getColumnCount()];
+        for (int column = 0; column < rowsByColumn.length; column++) {
+            rowsByColumn[column] = new BitSet();
+            if (block.getRowCount() == 0 || earlier.getColumn(column).isSensitive()) {
+                continue;
+            }
+            if (withdrawnColumns.contains(column)) {
+                rowsByColumn[column].set(0, block.getRowCount());
+            } else {
+                IntStream.of(block.getSanitizedView().getWithheldRows(column)).forEach(rowsByColumn[column]::set);
+            }
+        }
+        return rowsByColumn;
+    }
+
+    private static void parseRows(OriginalView block, BitSet rows, RecordParser record, int end, IntConsumer action) {
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+            record.setRange((int) block.getRowOffset(row), end);
+            checkState(record.parseNextRecord(), "row %s has no record", row);
+            action.accept(row);
         }
     }
 
@@ -73,13 +136,28 @@ public final class KeptFields {
         return allowedKeys.getFlags(text.computeKey()) != 0;
     }
 
+    /** Whether the text is about long enough for the dictionary. A shorter one equals others by chance. */
+    static boolean isSpecific(byte[] data, int start, int length) {
+        int letterCount = 0;
+        int digitCount = 0;
+        for (int index = start; index < start + length && letterCount < MIN_LETTERS; index++) {
+            letterCount += data[index] < 0 || Character.isLetter(data[index]) ? 1 : 0;
+            digitCount += Character.isDigit(data[index]) ? 1 : 0;
+        }
+        return letterCount + digitCount >= (letterCount > 0 ? MIN_LETTERS : MIN_DIGITS);
+    }
+
     /** The kept fields and records of {@code batch}, in ascending order. */
     public long[] listPositions(Records batch) {
-        if (keys.getSize() == 0) {
+        if (keys.getSize() == 0 && wholeColumns.isEmpty()) {
             return new long[0];
         }
         LongStream.Builder positions = LongStream.builder();
         Schema schema = batch.schema();
+        ColumnHistory history = new ColumnHistory(earlier, schema);
+        List<Sources> sourcesByColumn = IntStream.range(0, schema.getColumnCount())
+                .mapToObj(column -> new Sources(history.listSources(column), history.listSourcesInRecord(column)))
+                .toList();
         LabelReader reader = new LabelReader(batch);
         RecordParser record = reader.record;
         while (reader.readNextRecord()) {
@@ -87,15 +165,35 @@ public final class KeptFields {
             if (hasKey(recordHash)) {
                 positions.add(encodePosition(record, WHOLE_RECORD));
             }
-            for (int column = 0; reader.getExclusion() == null && column < schema.getColumnCount(); column++) {
+            if (reader.getExclusion() != null) {
+                continue;
+            }
+            long subjectHash = schema.getSubjectColumn() < 0 ? 0 : hashText(record, schema.getSubjectColumn());
+            for (int column = 0; column < schema.getColumnCount(); column++) {
                 if (!schema.getColumn(column).isSensitive()
-                        && (hasKey(hashField(schema, column, recordHash))
-                                || hasKey(hashSubjectField(schema, record, column, recordHash)))) {
+                        && isKept(sourcesByColumn.get(column), recordHash, subjectHash, hashText(record, column))) {
                     positions.add(encodePosition(record, column));
                 }
             }
         }
         return positions.build().toArray();
+    }
+
+    /** As in {@link ColumnHistory}. */
+    private record Sources(List<Integer> columns, List<Integer> columnsInRecord) {}
+
+    private boolean isKept(Sources sources, long recordHash, long subjectHash, long textHash) {
+        for (int column : sources.columnsInRecord()) {
+            if (hasKey(hashField(column, recordHash))) {
+                return true;
+            }
+        }
+        for (int column : sources.columns()) {
+            if (wholeColumns.get(column) || hasKey(hashField(column, 31 * subjectHash + textHash))) {
+                return true;
+            }
+        }
+        return hasKey(textHash);
     }
 
     static long encodePosition(RecordParser record, int column) {
@@ -108,20 +206,12 @@ public final class KeptFields {
         while (contentEnd > start && (bytes[contentEnd - 1] == '\n' || bytes[contentEnd - 1] == '\r')) {
             contentEnd--;
         }
-        return HASH.hashBytes(bytes, start, contentEnd - start).asLong();
-    }
-
-    private static long hashField(Schema schema, int column, long context) {
-        return Entries.mix(context + schema.getColumn(column).name().hashCode());
-    }
-
-    private static long hashSubjectField(Schema schema, RecordParser record, int column, long recordHash) {
         return hashField(
-                schema,
-                column,
-                schema.getSubjectColumn() < 0
-                        ? recordHash
-                        : 31 * hashText(record, schema.getSubjectColumn()) + hashText(record, column));
+                WHOLE_RECORD, HASH.hashBytes(bytes, start, contentEnd - start).asLong());
+    }
+
+    private static long hashField(int column, long context) {
+        return Entries.mix(context + column);
     }
 
     private static long hashText(RecordParser record, int column) {
@@ -130,10 +220,10 @@ public final class KeptFields {
     }
 
     private void addKey(long hash) {
-        keys.addEntry(Entries.getKey(hash) | Entries.VALUE);
+        keys.addEntry(Entries.getKey(hash) | KEPT);
     }
 
     private boolean hasKey(long hash) {
-        return keys.getFlags(Entries.getKey(hash)) != 0;
+        return keys.getFlags(Entries.getKey(hash)) == KEPT;
     }
 }

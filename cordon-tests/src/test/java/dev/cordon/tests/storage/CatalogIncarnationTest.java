@@ -302,6 +302,43 @@ class CatalogIncarnationTest {
         }
     }
 
+    /** The restored catalog counts no purge, but the purged segments are gone. */
+    @Test
+    void erasedNameStaysWithheldAfterARestoreLosesTheFirstPurge() throws Exception {
+        try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {
+            ingestFiles(cluster, "/patients", 1, _ -> "Quillfeather,x\n");
+            ingestFiles(cluster, "/notes", 1, _ -> "Drevany,routine visit\nDrevany,met Quillfeather\n");
+            Path backup = Files.write(
+                    root.resolve("backup"), cluster.catalog.createBackup().toByteArray());
+            cluster.catalog.purgePath("/patients");
+            assertThat(PurgeReceipt.collectConfirmations(cluster.transport).pendingNodeIds())
+                    .isEmpty();
+            cluster.stopNode("coordinator-1");
+            deleteTree(cluster.getPath("coordinator-1", "catalog"));
+            new CatalogDirectory(cluster.directory.getNodeDirectory("coordinator-1")).restoreBackup(backup);
+            cluster.startNode("coordinator-1");
+            cluster.forgetIncarnation();
+            cluster.waitUntilWorkersAreUp();
+            waitUntil(
+                    "the dictionary is rebuilt",
+                    () -> cluster.catalog.findStatus(DictionaryPaths.LAST_PURGE).isPresent());
+            assertThat(cluster.catalog.getPurgeState().getPurgeCount()).isZero();
+            cluster.catalog.deletePath("/patients", true);
+
+            try (Ingester ingester = createIngester(cluster)) {
+                ingester.releaseFiles("/notes");
+                ingester.relabelFiles("/notes", null);
+            }
+
+            FileEntry notes = cluster.catalog.getFile("/notes/0.csv");
+            assertThat(notes.getTable().getHasPurgedFields()).isTrue();
+            assertThat(OriginalBlock.open(cluster.storage.blobs().readBlob(notes.getBlocks(0)))
+                            .getSanitizedView()
+                            .getWithheldRows(1))
+                    .containsExactly(1);
+        }
+    }
+
     @Test
     void purgeOfAMergedSegmentWithoutReplicasRebuildsTheDictionary() throws Exception {
         try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("cluster"), 1, 2)) {

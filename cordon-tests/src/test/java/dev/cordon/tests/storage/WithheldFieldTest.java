@@ -115,6 +115,113 @@ class WithheldFieldTest {
         }
     }
 
+    /** Each file is a header, a record that leaves, and one with the erased name. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Renamed | mrn | mrn,text,day;M1,routine visit,1;M2,met %s,1
+            Swapped | mrn | mrn,day,note;M1,routine visit,1;M2,met %s,1
+            Edited  |     | mrn,text,day,bed;M1,routine visit,2,7;M2,met %s,2,7
+            Recoded | mrn | mrn,note,day;M8,routine visit,1;M9,met %s,1
+            """)
+    void anErasedNameStaysWithheldInAnotherLayout(String change, String subject, String reloaded) throws IOException {
+        String name = "Tobiah " + change + "feather";
+        String policy = "{format: csv, default: scan, columns: {mrn: sensitive}%s}"
+                .formatted(subject == null ? "" : ", subject: " + subject);
+        ingest("/layout-names/" + change, NAMES, "name,ward\n" + name + ",x\n");
+        ingest("/layout/" + change, policy, "mrn,note,day\nM1,routine visit,1\nM2,met " + name + ",1\n");
+        cluster.catalog.purgePath("/layout-names/" + change);
+
+        ingest("/layout/" + change, policy, reloaded.formatted(name).replace(';', '\n'));
+
+        assertThat(listWithheldRows("/layout/" + change)).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Same, note, 1", "Renamed, text, 1", "Edited, text, 2"})
+    void aTextThatHasLeftIsKeptOnlyForItsSubject(String change, String column, int day) throws IOException {
+        String rows = "mrn,%s,day\nQ1" + change + ",saw Ng today,%2$d\nQ2" + change + ",saw Ng today,%2$d\n";
+        String path = "/own/" + change;
+        ingest(
+                "/own-names/" + change,
+                "{format: csv, subject: mrn, columns: {mrn: sensitive}}",
+                "mrn,name\nQ2" + change + ",Ng\n");
+        ingest(path, NOTES, rows.formatted("note", 1));
+        cluster.catalog.purgePath("/own-names/" + change);
+
+        ingest(path, NOTES.replace("note:", column + ":"), rows.formatted(column, day) + "Q3,new visit,3\n");
+
+        assertThat(listWithheldRows(path)).containsExactly(1);
+    }
+
+    /** No search of the earlier version has ended when the reload sanitizes its rows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"Held", "Earlier", "Together", "Renamed", "Subject"})
+    void aReloadDoesNotSingleOutAFieldThatHasLeft(String order) throws IOException {
+        String path = "/compared/" + order;
+        String name = order.equals("Subject") ? "Yu" : "Oswin " + order + "ore";
+        String notes = "mrn,note,day\nC1%s,routine visit,1\nC2%<s,called %s,1\n".formatted(order, name);
+        ingest(path, NOTES, notes);
+        // A held file is not searched.
+        cluster.catalog.setHeld(path, true);
+        Source names = createSource(
+                "/compared-names/" + order,
+                "{format: csv, subject: mrn, columns: {mrn: sensitive}}",
+                "mrn,name\nC2%s,%s\n".formatted(order, name));
+        String column = order.equals("Renamed") ? "text" : "note";
+        Source reloaded =
+                createSource(path, NOTES.replace("note", column), notes.replace("note", column) + "C3,admitted,2\n");
+
+        switch (order) {
+            case "Held" -> {
+                ingest(reloaded, true);
+                ingest(names, true);
+            }
+            case "Together" ->
+                ingester.ingestDatasets(
+                        List.of(List.of(reloaded), List.of(names)), new Ingester.Options(false, true, ""));
+            default -> {
+                ingest(names, false);
+                ingest(reloaded, false);
+            }
+        }
+        ingester.releaseFiles(path);
+
+        assertThat(listWithheldRows(path)).isEqualTo(order.equals("Held") ? new int[] {0, 1, 2} : new int[] {0, 1});
+        ingester.relabelFiles(path, null);
+        assertThat(listWithheldRows(path)).containsExactly(1);
+    }
+
+    @Test
+    void aReloadWithholdsOnlyTheMatchingFieldOfANewRow() throws IOException {
+        ingest("/appended/notes", NOTES, formatNotes(1, "routine visit"));
+        ingest("/appended/names", NAMES, "name,ward\nAda Appended,x\n");
+
+        ingest("/appended/notes", NOTES, formatNotes(1, "routine visit", "called Ada Appended"));
+
+        assertThat(listWithheldRows("/appended/notes")).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Reload", "Purge"})
+    void aBlocksOnlyVisibleColumnStaysWithdrawn(String command) throws IOException {
+        String path = "/only/" + command;
+        String policy = NOTES.replace("public", "sensitive");
+        String name = "Olly Only" + command;
+        ingest(path, policy, formatNotes(1, "routine visit", "called " + name));
+        ingest("/only-names/" + command, NAMES, "name,ward\n" + name + ",x\n");
+        listWithheldRows(path);
+        assertThat(cluster.catalog.getFile(path).getWithdrawnIdsList()).hasSize(1);
+
+        if (command.equals("Purge")) {
+            cluster.catalog.purgePath("/only-names/" + command);
+            ingester.relabelFiles(path, null);
+        } else {
+            ingest(path, policy, formatNotes(1, "routine visit", "called " + name, "new visit"));
+        }
+
+        assertThat(listWithheldRows(path)).containsExactly(0, 1);
+    }
+
     @Test
     void anAllowedWordLeavesAfterAPurge() throws IOException {
         ingest("/allowed/names", NAMES, "name,ward\nEnglish,x\n");
@@ -227,13 +334,17 @@ class WithheldFieldTest {
                 .hasMessageContaining("members of 'result' by position");
     }
 
+    private static void markUpgrade() throws IOException {
+        cluster.catalog.publishFiles(
+                List.of(FileEntry.newBuilder().setPath(DictionaryPaths.COMPLETE).build()),
+                ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
+    }
+
     @Test
     void aReleaseSanitizesAFileThatWasHeldAtTheUpgrade() throws IOException {
         ingest("/upgraded/notes", NOTES, formatNotes(1, "routine visit", "called Ulla Upgraded"));
         cluster.catalog.setHeld("/upgraded/notes", true);
-        cluster.catalog.publishFiles(
-                List.of(FileEntry.newBuilder().setPath(DictionaryPaths.COMPLETE).build()),
-                ExistingFileRule.EXISTING_FILE_RULE_REPLACE);
+        markUpgrade();
         ingest("/upgraded/names", NAMES, "name,ward\nUlla Upgraded,x\n");
 
         ingester.releaseFiles("/upgraded/notes");
@@ -242,7 +353,7 @@ class WithheldFieldTest {
     }
 
     @Test
-    void aRelabelAfterAPurgeReturnsABlockThatWasWithdrawnWhole() throws IOException {
+    void aRelabelAfterAPurgeReturnsABlockThatAnUpgradeWithdrew() throws IOException {
         ingest("/whole/names", NAMES, "name,ward\nWanda Whole,x\n");
         ingest("/whole/notes", NOTES, formatNotes(1, "routine visit", "called Wanda Whole"));
         FileEntry file = cluster.catalog.getFile("/whole/notes");
@@ -250,6 +361,7 @@ class WithheldFieldTest {
                 .setFileVersion(file.getVersion())
                 .setSanitizedId(file.getBlocks(0).getSanitizedId())
                 .build()));
+        markUpgrade();
         cluster.catalog.purgePath("/whole/names");
 
         ingester.relabelFiles("/whole/notes", null);
