@@ -266,7 +266,9 @@ public final class Ingester implements AutoCloseable {
         });
         return Streams.zip(
                         before.stream(),
-                        (publication.getSupersededSegmentPathsCount() == 0 ? after : applyCorrection(after, Purpose.RELABEL))
+                        (publication.getSupersededSegmentPathsCount() == 0
+                                        ? after
+                                        : applyCorrection(after, Purpose.RELABEL))
                                 .stream(),
                         Rescan::new)
                 .toList();

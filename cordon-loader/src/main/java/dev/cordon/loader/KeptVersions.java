@@ -2,31 +2,31 @@ package dev.cordon.loader;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
-import dev.cordon.ingest.label.MatchedFields;
-import dev.cordon.protocol.files.FileEntryOrBuilder;
-import java.io.InterruptedIOException;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.label.KeptFields;
+import dev.cordon.ingest.label.MatchedFields;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.BlockKind;
 import dev.cordon.protocol.files.BlockRemainder;
 import dev.cordon.protocol.files.FileEntry;
+import dev.cordon.protocol.files.FileEntryOrBuilder;
 import dev.cordon.storage.BlobClient;
 import dev.cordon.storage.CatalogClient;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.FileBlocks;
 import dev.cordon.storage.StorageClient;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that a round replaces, and whose withheld fields stay withheld. A purge may have taken their cause from the
@@ -95,8 +95,8 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
                 file.putRemaindersByWithdrawnId(
                         sanitizedId,
                         BlockRemainder.newBuilder()
-                                .addAllWithdrawnColumns(
-                                        ContiguousSet.closedOpen(0, file.getTable().getColumnsCount()))
+                                .addAllWithdrawnColumns(ContiguousSet.closedOpen(
+                                        0, file.getTable().getColumnsCount()))
                                 .build());
             }
         }

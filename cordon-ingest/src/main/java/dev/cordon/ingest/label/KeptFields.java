@@ -71,7 +71,8 @@ public final class KeptFields {
                     if (earlier.getSubjectColumn() >= 0) {
                         addKey(hashField(column, 31 * hashText(record, earlier.getSubjectColumn()) + textHash));
                     }
-                    if (isSpecific(record.getFieldData(), record.getFieldStart(column), record.getFieldLength(column))) {
+                    if (isSpecific(
+                            record.getFieldData(), record.getFieldStart(column), record.getFieldLength(column))) {
                         addKey(textHash);
                         hasTexts = true;
                     }

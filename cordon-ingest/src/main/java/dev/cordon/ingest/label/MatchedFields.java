@@ -56,13 +56,15 @@ public final class MatchedFields {
         Schema schema = history.next();
         int column = WithholdingReason.getColumnIndex(withheldField);
         WithholdingReason reason = REASONS.get(WithholdingReason.getOrdinal(withheldField));
-        if (schema.isStructure(column) || !(reason == WithholdingReason.DICTIONARY || followsSubject(schema, record, column, reason))) {
+        if (schema.isStructure(column)
+                || !(reason == WithholdingReason.DICTIONARY || followsSubject(schema, record, column, reason))) {
             return;
         }
         long textHash = hashStoredField(record, column);
         for (int source : history.listSources(column)) {
             // A stricter class withholds more by the operator's choice.
-            if (earlier.getColumn(source).columnClass() != schema.getColumn(column).columnClass()) {
+            if (earlier.getColumn(source).columnClass()
+                    != schema.getColumn(column).columnClass()) {
                 continue;
             }
             columns.set(source);

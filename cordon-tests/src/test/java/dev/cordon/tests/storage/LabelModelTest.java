@@ -8,6 +8,7 @@ import com.google.common.collect.SetMultimap;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.loader.Ingester;
+import dev.cordon.loader.Source;
 import dev.cordon.protocol.files.FileEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,9 +60,13 @@ class LabelModelTest {
             for (int step = 0; step < STEP_COUNT; step++) {
                 runRandomCommand(true);
                 try (Ingester ingester = createIngester("", () -> {})) {
-                    ingestNotes(ingester, "/notes/last", false);
+                    // A reload withholds the whole column after a later label, so a new file checks each name.
+                    ingester.ingestFiles(
+                            List.of(createNotes("/notes/last"), createNotes("/notes/new/a")),
+                            new Ingester.Options(false, true, ""));
                 }
                 checkReleasedNotes();
+                cluster.catalog.deletePath("/notes/new", true);
             }
         }
         assertThat(List.of(shownCount, withheldCount)).allMatch(count -> count > STEP_COUNT);
@@ -102,11 +107,12 @@ class LabelModelTest {
                         formatTable(
                                 policy.equals(WIDER) ? "name,ward,bed" : "name,ward",
                                 NAMES.subList(firstName, firstName + 3),
-                                policy.equals(WIDER) ? ",w,b" : ",w"),
-                        false);
+                                policy.equals(WIDER) ? ",w,b" : ",w"));
             case 5, 6, 7 -> ingester -> ingester.relabelFiles(path, PolicyParser.parse(policy));
             case 8 -> ingester -> ingester.relabelFiles("/", null);
-            case 9 -> ingester -> ingestNotes(ingester, "/notes/held", true);
+            case 9 ->
+                ingester ->
+                        ingester.ingestFiles(List.of(createNotes("/notes/held")), new Ingester.Options(true, true, ""));
             case 10 -> ingester -> ingester.releaseFiles("/");
             case 11 -> _ -> cluster.catalog.deletePath(path, false);
             case 12 ->
@@ -156,19 +162,19 @@ class LabelModelTest {
         }
     }
 
-    private void ingestNotes(Ingester ingester, String path, boolean hold) throws IOException {
-        ingest(ingester, path, NOTES, formatTable("note,visit", NAMES, " called," + history.size()), hold);
+    private Source createNotes(String path) throws IOException {
+        return DictionaryChangeTest.createSource(
+                path, NOTES, formatTable("note,visit", NAMES, " called," + history.size()));
     }
 
     private static String formatTable(String header, List<String> names, String rest) {
         return names.stream().map(name -> name + rest + "\n").collect(Collectors.joining("", header + "\n", ""));
     }
 
-    private static void ingest(Ingester ingester, String path, String policy, String content, boolean hold)
-            throws IOException {
+    private static void ingest(Ingester ingester, String path, String policy, String content) throws IOException {
         ingester.ingestFiles(
                 List.of(DictionaryChangeTest.createSource(path, policy, content)),
-                new Ingester.Options(hold, true, ""));
+                new Ingester.Options(false, true, ""));
     }
 
     private Ingester createIngester(String phase, DictionaryChangeTest.Action action) {
