@@ -39,8 +39,17 @@ A reload may be sanitized against a label before any search has withdrawn the co
 `MatchedFields` holds the hashes of the fields that the dictionary withheld, with the subject's if the match depends on that. If an old block showed one, the file is sanitized
 once more, with that column of that block kept. An old block that is unreadable must not prevent its own repair, so each column with a match is then withheld from the whole file.
 
+## Rows that move to another file
+
+An export of several parts is split anew each time, and Spark names its parts anew. The keys of all earlier files do not fit a worker, and reading all of them for each new file is quadratic.
+So `MovedRows` has the workers label the replaced and pruned blocks again, and shares only the keys of the fields that this no longer withholds, and of the columns that are withdrawn or
+now show a label. Those are few, and above a limit their columns are withheld whole. The text alone is no key here, since no task knows whether another file showed it.
+
+A file that keeps fields is checked before the sanitizing. Any other is checked after it, and only in the blocks that have changed, so a correction of one row costs one block. If that finds a field, the command sanitizes again.
+
 ## What it leaves
 
+- A moved record that is also edited is recognized only by its subject.
 - A new file, an edited note, or a file that is deleted and ingested again is matched only against what is still labeled. No design can do more once the hashes are erased.
 - For a file that precedes a purge, an allowed word releases only the fields that are just that word, and another table's corrected policy releases none.
 - A reload that adds the labeled value to the record that shows it differs from the pool's copy in that field alone, if the field is `public` or the table has no subject.

@@ -101,15 +101,18 @@ final class ExistingFiles {
                         && !existing.getIsUnsent());
     }
 
-    /** The {@code ingested} files that withhold a column of their earlier rows for the first time. */
-    List<String> listWithdrawnPaths(List<FileEntry> ingested) {
-        return ingested.stream()
+    /** Warns of the {@code ingested} files that withhold a column of their earlier rows for the first time. */
+    void reportWithdrawals(List<FileEntry> ingested, Progress progress) {
+        ingested.stream()
                 .filter(file -> file.getTable().getHasKeptFields()
                         && !file.getTable().getHasPurgedFields()
-                        && existingByPath.get(file.getPath()) instanceof FileEntry existing
-                        && !existing.getTable().getHasKeptFields())
-                .map(FileEntry::getPath)
-                .toList();
+                        && !existingByPath
+                                .getOrDefault(file.getPath(), FileEntry.getDefaultInstance())
+                                .getTable()
+                                .getHasKeptFields())
+                .forEach(file -> progress.reportWarning(file.getPath()
+                        + ": earlier rows showed a value that was labeled later, and may have left;"
+                        + " that column of those rows stays inside until 'cordon relabel'"));
     }
 
     private boolean isIdentical(ScannedFile file, FileEntry existing) throws InvalidInputException {

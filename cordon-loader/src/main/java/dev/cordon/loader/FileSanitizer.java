@@ -2,6 +2,7 @@ package dev.cordon.loader;
 
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
+import com.google.common.primitives.Longs;
 import dev.cordon.ingest.block.BlockCutter;
 import dev.cordon.ingest.block.BlockJoiner;
 import dev.cordon.ingest.block.LabeledRecords;
@@ -10,6 +11,7 @@ import dev.cordon.ingest.label.KeptFields;
 import dev.cordon.ingest.label.LabelSummary;
 import dev.cordon.ingest.label.Labeler;
 import dev.cordon.ingest.label.MatchedFields;
+import dev.cordon.ingest.label.MovedFields;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.loader.FilePasses.Round;
@@ -20,6 +22,7 @@ import dev.cordon.protocol.files.Table;
 import dev.cordon.protocol.ingest.RecordLabels;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,10 +108,7 @@ final class FileSanitizer {
         stores.awaitResults();
         file.verifyChecksum(input.hash());
         framing.setHasPurgedFields(framing.getHasKeptFields()
-                && round.keptVersions()
-                        .getVersion(file.source().path())
-                        .getTable()
-                        .getHasPurgedFields());
+                && round.keptVersions().mayKeepPurgedFields(file.source().path()));
         long length = blocks.stream().mapToLong(Block::getLength).sum();
         FileEntry.Builder entry = FileEntry.newBuilder()
                 .setPath(file.source().path())
@@ -138,15 +138,22 @@ final class FileSanitizer {
             }));
         }
         cutting.labelings().submitTask(() -> {
-            RecordLabels labels = writer.labelRecords(
-                    batch,
-                    round.dictionaryIndexHash(),
-                    keptFields == null ? new long[0] : keptFields.listPositions(batch));
+            RecordLabels labels = writer.labelRecords(batch, round.dictionaryIndexHash(), listKeptPositions(batch));
             if (matchedFields != null) {
                 matchedFields.addBatch(batch, labels);
             }
             return labels;
         });
+    }
+
+    private long[] listKeptPositions(Records batch) {
+        long[] kept = keptFields == null ? new long[0] : keptFields.listPositions(batch);
+        MovedRows.Fields moved = round.keptVersions().moved();
+        if (moved.appliesTo(file.source().path())) {
+            kept = Longs.concat(kept, MovedFields.listPositions(moved.entries(), batch));
+            Arrays.sort(kept);
+        }
+        return kept;
     }
 
     private void storeBlocks(List<List<RecordLabels>> cuts, PartReader parts) throws IOException {

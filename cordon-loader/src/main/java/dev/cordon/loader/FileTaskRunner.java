@@ -120,6 +120,12 @@ public final class FileTaskRunner {
                     .addAllMergedSegments(RangeMerger.mergeRange(storage.blobs(), task, spoolDirectory, meter))
                     .build();
         }
+        if (task.hasRecheck()) {
+            BlockWriter writer = ownWriters.apply(task.getFiles(0).getPath());
+            return FileTaskResult.newBuilder()
+                    .addAllMovedEntries(MovedRows.recheckBlocks(storage, task, writer, meter))
+                    .build();
+        }
         if (task.hasExport()) {
             try (ExportDirectory directory = new ExportDirectory(external, task.getExport())) {
                 for (FileRequest file : task.getFilesList()) {
@@ -149,7 +155,7 @@ public final class FileTaskRunner {
                 case SCAN -> scanFiles(task, Lists.transform(files, ScannedFile::source), meter);
                 case COMPARE -> compareFiles(task, files, meter);
                 case SANITIZE -> sanitizeFiles(task, files, meter);
-                case EXPORT, MERGE, STEP_NOT_SET -> throw new IllegalArgumentException("step is not set");
+                case EXPORT, MERGE, RECHECK, STEP_NOT_SET -> throw new IllegalArgumentException("step is not set");
             };
         }
     }
@@ -238,7 +244,13 @@ public final class FileTaskRunner {
                                     task.getFilesList().stream()
                                             .collect(Collectors.toMap(
                                                     FileRequest::getPath, FileRequest::getKeptVersion)),
-                                    step.getAllowedWordsList())),
+                                    step.getAllowedWordsList(),
+                                    step.getMovedFields().getSegmentsCount() == 0
+                                            ? MovedRows.Fields.NONE
+                                            : new MovedRows.Fields(
+                                                    step.getMovedFields(),
+                                                    loadCandidateKeys(step.getMovedFields()
+                                                            .getSegmentsList())))),
                     entries::add);
         }
         return FileTaskResult.newBuilder()

@@ -168,12 +168,18 @@ public final class Ingester implements AutoCloseable {
         Map<String, Long> expectedVersions = new HashMap<>(existing.getExpectedVersions());
         expectedVersions.putAll(publication.getExpectedVersionsMap());
         publication.putAllExpectedVersions(expectedVersions).addAllFiles(existing.getNewlyHeldFiles());
+        MovedRows moved = new MovedRows(
+                Lists.transform(existing.getChangedFiles(), ScannedFile::source),
+                existing.getFilesByPath(),
+                MovedRows.findPrunedFiles(catalog, prunedPaths, sources));
         Result result = runRounds(scanTime.elapsed(), statePaths -> {
             List<FileEntry> ingested =
-                    sanitizeFiles(existing.getChangedFiles(), statePaths, options.hold(), Purpose.INGEST).stream()
+                    sanitizeFiles(existing.getChangedFiles(), statePaths, options.hold(), Purpose.INGEST, moved)
+                            .stream()
                             .map(file -> file.toBuilder()
                                     .setHeld(existing.isHeld(file.getPath()))
-                                    .setIsUnsent(existing.isUnsent(file.getPath()))
+                                    .setIsUnsent(
+                                            existing.isUnsent(file.getPath()) && !moved.mayGetSentRows(file.getPath()))
                                     .addAllDictionaryBases(scan.segments().listBases(file.getPath()))
                                     .build())
                             .toList();
@@ -184,10 +190,7 @@ public final class Ingester implements AutoCloseable {
                     statePaths);
             return listOutcomes(ingested, existing.getSkippedFiles(), published, options.hold());
         });
-        for (String path : existing.listWithdrawnPaths(result.ingested())) {
-            progress.reportWarning(path + ": its earlier version showed a value that was labeled later, and may have"
-                    + " left; that column of those rows stays inside until 'cordon relabel'");
-        }
+        existing.reportWithdrawals(result.ingested(), progress);
         return publication.getSupersededSegmentPathsCount() == 0
                 ? result
                 : new Result(applyCorrection(result.ingested(), Purpose.REFRESH), result.skipped());
@@ -256,7 +259,7 @@ public final class Ingester implements AutoCloseable {
         Scan scan = scanFiles(List.of(sources), beforeByPath, true, true, true);
         Publish.Builder publication = publishSegments(scan, scan.files(), beforeByPath);
         List<FileEntry> after = runRounds(Duration.ZERO, statePaths -> {
-            List<FileEntry> sanitized = sanitizeFiles(scan.files(), statePaths, false, Purpose.RELABEL);
+            List<FileEntry> sanitized = sanitizeFiles(scan.files(), statePaths, false, Purpose.RELABEL, MovedRows.NONE);
             return replaceVersions(
                     publication.clone(),
                     policy == null ? before : confirmPolicy(before, sanitized),
@@ -324,7 +327,8 @@ public final class Ingester implements AutoCloseable {
             }
             Map<String, FileEntry> sanitizedByPath = outdated.isEmpty()
                     ? Map.of()
-                    : Maps.uniqueIndex(sanitizeFiles(outdated, statePaths, false, purpose), FileEntry::getPath);
+                    : Maps.uniqueIndex(
+                            sanitizeFiles(outdated, statePaths, false, purpose, MovedRows.NONE), FileEntry::getPath);
             return replaceVersions(
                     Publish.newBuilder(),
                     files,
@@ -608,7 +612,8 @@ public final class Ingester implements AutoCloseable {
 
     /** Returns the stored but unpublished files. Unless they will be held, a change of the dictionary ends the pass. */
     private List<FileEntry> sanitizeFiles(
-            List<ScannedFile> scanned, List<String> statePaths, boolean hold, Purpose purpose) throws IOException {
+            List<ScannedFile> scanned, List<String> statePaths, boolean hold, Purpose purpose, MovedRows moved)
+            throws IOException {
         String version = DictionaryPaths.computeVersion(statePaths);
         SanitizedFiles sanitized = new SanitizedFiles(catalog, version);
         List<ScannedFile> remaining = sanitized.adoptStagedFiles(scanned);
@@ -616,6 +621,22 @@ public final class Ingester implements AutoCloseable {
             progress.reportWarning("resuming: %,d of %,d file(s) were sanitized by an earlier attempt"
                     .formatted(scanned.size() - remaining.size(), scanned.size()));
         }
+        Pass pass = new Pass(sanitized, statePaths, hold, purpose);
+        MovedRows.Search search = moved.startSearch(transport, storage, writerTag, statePaths, progress);
+        runPass(pass, remaining, search.checkKeptFiles());
+        List<FileEntry> files =
+                Lists.transform(scanned, file -> sanitized.getFile(file.source().path()));
+        if (search.checkChangedBlocks(files).orElse(null) instanceof MovedRows.Fields fields) {
+            runPass(pass, scanned, fields);
+        }
+        return List.copyOf(files);
+    }
+
+    private record Pass(SanitizedFiles sanitized, List<String> statePaths, boolean hold, Purpose purpose) {}
+
+    private void runPass(Pass pass, List<ScannedFile> remaining, MovedRows.Fields movedFields) throws IOException {
+        List<String> statePaths = pass.statePaths();
+        String version = DictionaryPaths.computeVersion(statePaths);
         List<Source> sources = Lists.transform(remaining, ScannedFile::source);
         summary = new LabelSummary();
         Collection<FileEntry> replaced =
@@ -627,10 +648,11 @@ public final class Ingester implements AutoCloseable {
                 progress.startPass("sanitizing", sources),
                 summary,
                 EarlierBlocks.confirmBlocks(transport, replaced),
-                KeptVersions.selectVersions(storage, replaced, statePaths, purpose));
+                KeptVersions.selectVersions(storage, replaced, statePaths, pass.purpose())
+                        .withMovedFields(movedFields));
         try (FilePasses passes = createPasses(sources, new NewSegments(storage, writerTag))) {
             passes.sanitizeFiles(remaining, round, entry -> {
-                if (sanitized.addFile(entry) && !hold) {
+                if (pass.sanitized().addFile(entry) && !pass.hold()) {
                     verifyDictionary(version);
                 }
             });
@@ -638,15 +660,12 @@ public final class Ingester implements AutoCloseable {
             throw e;
         } catch (IOException e) {
             try {
-                sanitized.stageFiles();
+                pass.sanitized().stageFiles();
             } catch (IOException stagingFailure) {
                 e.addSuppressed(stagingFailure);
             }
             throw e;
         }
-        return scanned.stream()
-                .map(file -> sanitized.getFile(file.source().path()))
-                .toList();
     }
 
     private void verifyDictionary(String version) throws IOException {

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.label.KeptFields;
 import dev.cordon.ingest.label.MatchedFields;
+import dev.cordon.ingest.label.MovedFields;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.BlockKind;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param filesByPath each with the withdrawals that stay, with {@code has_purged_fields} if it precedes a purge, and with
  *     {@code is_unsent} unless it must be {@linkplain #findWithdrawals compared} with its next version
  */
-record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<String> allowedWords) {
+record KeptVersions(
+        BlobClient blobs, Map<String, FileEntry> filesByPath, List<String> allowedWords, MovedRows.Fields moved) {
     /** Why a round sanitizes files. */
     enum Purpose {
         INGEST,
@@ -85,7 +87,12 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
                 filesByPath.put(file.getPath(), kept.build());
             }
         }
-        return new KeptVersions(storage.blobs(), filesByPath, DictionaryPaths.listAllowedWords(statePaths));
+        return new KeptVersions(
+                storage.blobs(), filesByPath, DictionaryPaths.listAllowedWords(statePaths), MovedRows.Fields.NONE);
+    }
+
+    KeptVersions withMovedFields(MovedRows.Fields fields) {
+        return new KeptVersions(blobs, filesByPath, allowedWords, fields);
     }
 
     /** A search withdraws a block whole when every visible column shows a label. An upgrade does so whatever the columns show. */
@@ -102,7 +109,7 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
         }
     }
 
-    private static boolean keepsFields(FileEntryOrBuilder file) {
+    static boolean keepsFields(FileEntryOrBuilder file) {
         return file.getTable().getHasPurgedFields()
                 || file.getTable().getHasKeptFields()
                 || file.getWithdrawnIdsCount() > 0;
@@ -169,14 +176,10 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
             }
             Set<Integer> columns = new TreeSet<>(columnsBySanitizedId.getOrDefault(block.getSanitizedId(), List.of()));
             for (Block part : listParts(block)) {
-                try {
-                    columns.addAll(matched.findShowingColumns(OriginalBlock.open(blobs.readBlob(part))));
-                } catch (InterruptedIOException e) {
-                    throw e;
-                } catch (IOException e) {
-                    // A reload is how a lost block is repaired.
+                if (!(findBlock(part) instanceof OriginalBlock original)) {
                     return new Withdrawals(Map.of(), matched.listColumns());
                 }
+                columns.addAll(matched.findShowingColumns(original));
             }
             columns.removeAll(listWithdrawnColumns(file, block));
             if (!columns.isEmpty()) {
@@ -184,6 +187,41 @@ record KeptVersions(BlobClient blobs, Map<String, FileEntry> filesByPath, List<S
             }
         }
         return new Withdrawals(columnsBySanitizedId, List.of());
+    }
+
+    /** Whether a purge may have erased the cause of a field that the file keeps. */
+    boolean mayKeepPurgedFields(String path) {
+        return getVersion(path).getTable().getHasPurgedFields()
+                || (moved.appliesTo(path) && MovedFields.hasPurgedField(moved.entries()));
+    }
+
+    /** @param file one of {@link #filesByPath}, with only some of its {@linkplain FileBlocks#listMapBlocks map blocks} */
+    void addMovedFields(FileEntry file, MovedFields fields, MovedFields.RecordLabeler labeler) throws IOException {
+        Schema schema = Schema.parse(file.getTable());
+        MovedFields.EarlierFile earlier = new MovedFields.EarlierFile(
+                schema,
+                keepsFields(file) ? new KeptFields(schema, allowedWords) : null,
+                file.getTable().getHasPurgedFields(),
+                !file.getIsUnsent());
+        for (Block block : file.getBlocksList()) {
+            for (Block part : listParts(block)) {
+                OriginalBlock original = keepsFields(file) ? openBlock(file.getPath(), part) : findBlock(part);
+                if (original != null) {
+                    fields.addBlock(earlier, original, listWithdrawnColumns(file, block), labeler);
+                }
+            }
+        }
+    }
+
+    /** Null if the block is unreadable. A reload is how a lost block is repaired. */
+    private @Nullable OriginalBlock findBlock(Block block) throws InterruptedIOException {
+        try {
+            return OriginalBlock.open(blobs.readBlob(block));
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            return null;
+        }
     }
 
     private static List<Block> listParts(Block block) {

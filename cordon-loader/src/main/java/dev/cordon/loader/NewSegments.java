@@ -105,6 +105,17 @@ final class NewSegments implements SegmentBuilder.SegmentConsumer {
         return Map.of(DictionarySegment.computeName(segment), blobs.writeBlob(ByteBuffer.wrap(segment), writerTag));
     }
 
+    /** Stores the sorted {@code entries} as unpublished segments, for the workers to read. */
+    static List<Block> storeKeys(BlobClient blobs, String writerTag, long[] entries) throws IOException {
+        List<Block> segments = new ArrayList<>();
+        for (int start = 0; start < entries.length; start += DictionarySegment.MAX_ENTRIES) {
+            int end = Math.min(entries.length, start + DictionarySegment.MAX_ENTRIES);
+            segments.addAll(storeSegment(blobs, writerTag, List.of(), Arrays.copyOfRange(entries, start, end))
+                    .values());
+        }
+        return segments;
+    }
+
     List<Block> listBaseBlocks(Source source) {
         return Lists.transform(getSegments(source).baseSegments(), segment -> segment.getBlocks(0));
     }

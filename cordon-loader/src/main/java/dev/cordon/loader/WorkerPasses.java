@@ -3,7 +3,6 @@ package dev.cordon.loader;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Longs;
-import dev.cordon.ingest.label.dictionary.DictionarySegment;
 import dev.cordon.ingest.label.dictionary.EntrySet;
 import dev.cordon.loader.FilePasses.FirstPass;
 import dev.cordon.loader.FilePasses.Round;
@@ -103,12 +102,9 @@ final class WorkerPasses implements FilePasses {
     @Override
     public List<long[]> compareFiles(List<ScannedFile> files, EntrySet candidateKeys, LongConsumer meter)
             throws IOException {
-        CompareStep.Builder builder = CompareStep.newBuilder();
-        for (List<Long> keys : Lists.partition(Longs.asList(candidateKeys.toArray()), DictionarySegment.MAX_ENTRIES)) {
-            builder.addAllCandidateSegments(NewSegments.storeSegment(blobs, writerTag, List.of(), Longs.toArray(keys))
-                    .values());
-        }
-        CompareStep step = builder.build();
+        CompareStep step = CompareStep.newBuilder()
+                .addAllCandidateSegments(NewSegments.storeKeys(blobs, writerTag, candidateKeys.toArray()))
+                .build();
         Map<String, long[]> keysByPath = new ConcurrentHashMap<>();
         runTasks(
                 files,
@@ -148,6 +144,7 @@ final class WorkerPasses implements FilePasses {
                                 .setDictionaryVersion(round.dictionaryVersion())
                                 .setDictionaryIndexHash(round.dictionaryIndexHash())
                                 .addAllAllowedWords(round.keptVersions().allowedWords())
+                                .setMovedFields(round.keptVersions().moved().stored())
                                 .setUsesAllWorkers(sumLengths(batch) > Math.max(MIN_SPREAD_BYTES, shareBytes * 3 / 2))),
                 (_, result) -> {
                     round.summary().addCounts(result.getLabelCounts());

@@ -71,8 +71,7 @@ public final class KeptFields {
                     if (earlier.getSubjectColumn() >= 0) {
                         addKey(hashField(column, 31 * hashText(record, earlier.getSubjectColumn()) + textHash));
                     }
-                    if (isSpecific(
-                            record.getFieldData(), record.getFieldStart(column), record.getFieldLength(column))) {
+                    if (isSpecific(record, column)) {
                         addKey(textHash);
                         hasTexts = true;
                     }
@@ -124,7 +123,7 @@ public final class KeptFields {
         return rowsByColumn;
     }
 
-    private static void parseRows(OriginalView block, BitSet rows, RecordParser record, int end, IntConsumer action) {
+    static void parseRows(OriginalView block, BitSet rows, RecordParser record, int end, IntConsumer action) {
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
             record.setRange((int) block.getRowOffset(row), end);
             checkState(record.parseNextRecord(), "row %s has no record", row);
@@ -132,13 +131,16 @@ public final class KeptFields {
         }
     }
 
-    private boolean isAllowed(RecordParser record, int column) {
+    boolean isAllowed(RecordParser record, int column) {
         text.setValue(record, column);
         return allowedKeys.getFlags(text.computeKey()) != 0;
     }
 
     /** Whether the text is about long enough for the dictionary. A shorter one equals others by chance. */
-    static boolean isSpecific(byte[] data, int start, int length) {
+    static boolean isSpecific(RecordParser record, int column) {
+        byte[] data = record.getFieldData();
+        int start = record.getFieldStart(column);
+        int length = record.getFieldLength(column);
         int letterCount = 0;
         int digitCount = 0;
         for (int index = start; index < start + length && letterCount < MIN_LETTERS; index++) {
@@ -202,7 +204,7 @@ public final class KeptFields {
     }
 
     /** A file's last record gains a terminator when another is appended. */
-    private static long hashRecord(byte[] bytes, int start, int end) {
+    static long hashRecord(byte[] bytes, int start, int end) {
         int contentEnd = end;
         while (contentEnd > start && (bytes[contentEnd - 1] == '\n' || bytes[contentEnd - 1] == '\r')) {
             contentEnd--;
@@ -215,7 +217,7 @@ public final class KeptFields {
         return Entries.mix(context + column);
     }
 
-    private static long hashText(RecordParser record, int column) {
+    static long hashText(RecordParser record, int column) {
         return HASH.hashBytes(record.getFieldData(), record.getFieldStart(column), record.getFieldLength(column))
                 .asLong();
     }

@@ -87,8 +87,7 @@ public final class MatchedFields {
             case OWN_RECORD, LABEL ->
                 !schema.getColumn(column).isPublic()
                         && !schema.isNullMarker(record, column)
-                        && KeptFields.isSpecific(
-                                record.getFieldData(), record.getFieldStart(column), record.getFieldLength(column));
+                        && KeptFields.isSpecific(record, column);
             default -> false;
         };
     }

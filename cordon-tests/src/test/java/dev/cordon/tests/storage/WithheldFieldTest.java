@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
@@ -189,6 +190,54 @@ class WithheldFieldTest {
         assertThat(listWithheldRows(path)).isEqualTo(order.equals("Held") ? new int[] {0, 1, 2} : new int[] {0, 1});
         ingester.relabelFiles(path, null);
         assertThat(listWithheldRows(path)).containsExactly(1);
+    }
+
+    /** The cause is a purged label, a withdrawal, or a label that no search has seen. The rows move to b.csv. */
+    @ParameterizedTest
+    @CsvSource({
+        "Purged, false, true",
+        "Purged, true, false",
+        "Withdrawn, false, false",
+        "Withdrawn, true, true",
+        "Unsearched, false, true",
+        "Unsearched, true, false"
+    })
+    void aFieldStaysWithheldInAnotherFileOfTheReload(String cause, boolean prunes, boolean hasSubject)
+            throws IOException {
+        String name = "Mila " + cause + prunes;
+        String dataset = "/split/" + cause + prunes;
+        String policy = hasSubject ? NOTES : NOTES.replace("subject: mrn,", "");
+        Source names = createSource(dataset + "-names/a.csv", NAMES, "name,ward\n" + name + ",x\n");
+        if (cause.equals("Purged")) {
+            ingest(names, false);
+        }
+        ingest(dataset + "/a.csv", policy, formatNotes(1, "routine visit", "met " + name));
+        if (cause.equals("Purged")) {
+            cluster.catalog.purgePath(names.path());
+        } else {
+            cluster.catalog.setHeld(dataset + "/a.csv", cause.equals("Unsearched"));
+            ingest(names, false);
+            listWithheldRows(names.path());
+        }
+
+        // The second round moves the rows on, and follows no purge and no withdrawal.
+        String previous = "/a.csv";
+        for (String file : List.of("/b.csv", "/c.csv")) {
+            List<Source> sources = new ArrayList<>(List.of(createSource(
+                    dataset + file,
+                    policy,
+                    formatNotes(hasSubject ? 2 : 1, "routine visit", "met " + name, "new in " + file))));
+            if (!prunes) {
+                sources.add(createSource(dataset + previous, policy, formatNotes(1, "other visit")));
+            }
+            ingester.ingestFiles(sources, new Ingester.Options(false, true, prunes ? dataset : ""));
+            previous = file;
+
+            assertThat(listWithheldRows(dataset + file))
+                    .isEqualTo(cause.equals("Purged") ? new int[] {1} : new int[] {0, 1});
+        }
+        ingester.relabelFiles(dataset, null);
+        assertThat(listWithheldRows(dataset + previous)).containsExactly(1);
     }
 
     @Test
