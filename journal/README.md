@@ -13,6 +13,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [The dictionary's size](dictionary-scale.md)
 - [The ingest pipeline](ingest-pipeline.md)
 - [The speed of labeling](labeling-speed.md)
+- [Labeling with fewer probes and patterns](labeling-probes.md)
 - [The cost of an ingest and of a day's load](ingest-cost.md)
 - [Repeated passes of a load](ingest-passes.md)
 - [An ingest does not wait for its index](background-indexing.md)
