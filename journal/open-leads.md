@@ -7,10 +7,9 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 - [Warm classes](warm-classes.md), by reading: an object that an unlisted static field of shared code keeps is undetected if it uses no static field, or if the task has
   initialized its class. The [third test](bugs/shared-classes-pass-state-between-jobs.md) found no such field.
-- By reading, with any loader, no guard sees a shared class's state change through a method handle, a field, an instance method of another singleton than `StdDateFormat.instance`, a setter
-  that has a result or delegates to another class, or a setter of a rarely extended class that the call names by a job's subclass. All tasks share `CodecPool`'s counts for Hadoop's codecs.
-- On the reference, a driver shares with its tasks what a static setter has changed.
-- By reading: `TrappedCode.catchesErrors` skips methods with try-with-resources, so one of those might catch the `NoClassDefFoundError` that follows a trap in a static initializer. Eight such mappers were exact.
+- All tasks share `CodecPool`'s counts for Hadoop's codecs. Under Hadoop they also depend on the framework's own use, so no result is specified.
+- On the reference, a driver shares with its tasks what a static setter has changed; the open bug `reference-task-sees-driver-setter` shows it. The stages could run in
+  their own JVMs once a driver's guard has seen a setter. That was not built.
 - Each attempt that asks for the local file system creates one, which may add inputs to a split's cached result.
 
 ## Availability and lesser promises

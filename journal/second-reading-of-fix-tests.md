@@ -27,6 +27,18 @@ A model that wrote none of these changes read each removed or changed line of an
 | `RepeatedTaskTest` | Intended change | Two cases of a killed leader became a killed worker, and new tests require success after a killed leader. |
 | The code check's tests | As strict | Only additions. |
 
+## The code check's tests up to 57504d1b
+
+Another model, which wrote none of these changes either, read them and ran the result.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `ReleasedValuesTest` (deleted) | Intended change, but **weaker**; restored | Its exemption is gone, and so are the cases that let a word leave. Its replacement had only a constant in `equals` and `matches`. `LabeledConstantsTest` again has a setting, a scanned column, the line, a key, a value and an exception's message. The cases of reducers and of several inputs tested only the deleted proof. |
+| `ListedColumnsTest` (deleted) | Intended change, but **weaker**; restored | The three constants with which a tester had broken the exemption had no successor. They are in `labeledWordStaysInsideAlthoughAColumnHasThatName`. |
+| `CodeCheckTest.TokenizingMapper` | As strict | With the line, every setting would be an operand, and the tests of the dictionary could not fail. `OperandExemptionsTest` tokenizes the line. |
+| `CodeCheckTest.ObservingMapper` | As strict | Key and value are both compared with those of the job's own classes. |
+| `ApprovedCodeTest`, `ClassNamesTest`, `DeclaredLibrariesTest`, `OperandExemptionsTest` | Stricter | Only additions. The test of a lambda's package had no labeled name; one has been added. |
+
 ## absent-voters.md
 
 The trade is reasonable. The intersection argument holds for five voters, and the remaining loss needs two old disks from one absence and two lagging members. Three remarks:

@@ -45,16 +45,44 @@ The other 38 clinic jobs are lost to one word. The research team's enum holds ea
 
 So the rule stays, and `explain` names the word for `policy allow`.
 
+### Why no proof admits the header
+
+The hope was that the pool holds that header already. It does not: a sanitized block has no names, and a plan has only those that the sent code contains. So the constant would be new bytes.
+
+It would be harmless if it were independent of every labeled value. Take two tables with the header `ward,day,smith,name,mrn`, the same policy and the same rows, in which Smith is a patient. In one, `smith` is a score.
+The other was pivoted by surname, and the author copied its header. The code, the catalog and the dictionary are equal, so any rule sends both or neither, and the second sends a patient's name.
+`bmi` and a table that was pivoted by a word of the diagnosis are the same pair. Only the owner knows which it is, and `policy allow` says so.
+
+## The second step
+
+It added [the probe of parsers](bugs/own-parser-shifts-filter-operand.md) and [selectors](bugs/branch-constant-leaks-filter-purpose.md), and removed [more exemptions](bugs/exempt-operands-leave.md). The data is as above, and "before" is 57504d1b.
+
+| Night | Before | After |
+|---|---|---|
+| Wide | 178 | 178 |
+| Clinic | 101 | 107 |
+| Clinic, with `bmi` allowed | 139 | 112 |
+
+The six new jobs are those with a cloned array of amounts. An array's `clone` counted as a comparison, and a parsed number held the quote that its parser may append.
+
+With `bmi` allowed, 33 jobs of the research team now stay inside, most for the bounds of a date range or a threshold. Their row class takes its fields from a CSV or a JSON parser, so no probe shows a column, and only the exemption of ranges let them leave.
+The same code could compare a birth date. A more exact rule would treat a branch as dead if no row decides it and no probe took it. That needs implicit flows through fields, and was not built.
+
+Without the exemption of short texts, a test showed that the result of a set's `add` counted as the set's content. That was corrected after these counts.
+
+A first version kept 11 wide jobs inside, whose unused default of a column index selects a sensitive column. The rule for small integers now accepts a probe, like the others.
+
 ## What remains
 
-None of these was built.
+| Still exempt | Why |
+|---|---|
+| Numbers below 48, and codes of punctuation, beside a field that is not parsed | The log of exemptions showed them in every parser, and as column indexes that reach a library's state: 0 in 178 places, the quote in 194. |
+| Integers up to 5, and bounds of character classes, beside an unknown column | The same. |
+| Names of columns in lookups and in tests for the header; a joined table's header in a lookup | Each mapper of JSON and each test for a header needs them. They have passed the dictionary. |
+| A label in a key; a scale or an offset | No test uses them, and what the result is compared with is an operand. |
+| Values that a driver joins to under 10 characters, or changes | They are encoded for this check. |
 
-- The job's own parser may drop empty fields; see `own-parser-shifts-filter-operand` among the open bugs. Its conditional `add` looks like the handling of quotes, so a static rule would
-  reject every such parser. The planner would have to run it on a made-up line with empty fields.
-- The search knows no control dependence, as in `if (mode.equals("HIV")) prefix = "B20"`, where `HIV` meets no field. Following it would make an operand of every constant of an enclosing branch.
-- Single characters, small numbers and bounds of ranges beside an unresolved column leave, since every parser compares those. The integers up to 5 are instructions without an operand to replace.
-- A joined table's header, a label in a key, and a name of a column beside an unresolved field are exempt by their form.
-- Values that a driver joins to under 10 characters, or changes, are encoded for this check.
+None of these is proven to differ from a part of a labeled value. A number of this kind is too short for the dictionary, and says nothing of any one record.
 
 ## Changed tests
 

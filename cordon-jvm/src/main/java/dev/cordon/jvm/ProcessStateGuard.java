@@ -233,7 +233,7 @@ public final class ProcessStateGuard {
         }
     }
 
-    private static void notifyListener(String operation, Effect effect) {
+    static void notifyListener(String operation, Effect effect) {
         if (LISTENER.get() instanceof Listener listener) {
             listener.beforeOperation(operation, effect);
             HadoopState.prepareOperation(operation);

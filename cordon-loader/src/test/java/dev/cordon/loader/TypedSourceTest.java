@@ -225,7 +225,7 @@ class TypedSourceTest {
         assertThat(RecordType.parseJson(
                                 createSource(file).readSchema().getTable().getRecordType())
                         .getSource())
-                .containsEntry("orc.regular-values", hasZone ? "1" : "0");
+                .containsEntry("orc.regular-values", hasZone ? "11" : "10");
     }
 
     /** Hive 2 writes the hybrid calendar, and later tools may write the proleptic one. */

@@ -98,7 +98,9 @@ record ColumnSelection(InputFlow.Schema schema) {
     }
 
     static boolean parsesNumber(Handle method) {
-        return HarmlessCalls.isNumber(method.getOwner()) && method.getDesc().startsWith("(Ljava/lang/String;");
+        return (HarmlessCalls.isNumber(method.getOwner()) && method.getDesc().startsWith("(Ljava/lang/String;"))
+                || Patterns.matches(
+                        method.getOwner() + "." + method.getName(), "java/lang/Character\\.(digit|getNumericValue)");
     }
 
     /** Whether a call may put another column at an index of its first operand. */

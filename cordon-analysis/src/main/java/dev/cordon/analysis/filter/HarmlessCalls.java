@@ -114,6 +114,7 @@ final class HarmlessCalls {
             createRule(LOOKUP, "java/lang/Enum", "valueOf"),
             createRule(REPLACEMENT, STRING + "|" + STRING_UTILITY, "replace\\w*"),
             createRule(TRANSFER, ".*", "toString"),
+            createRule(TRANSFER, "\\[.*", "clone"),
             createRule(TRANSFER, STRING + "|" + BUILDER, "trim|strip|is(Empty|Blank)|setLength"),
             createRule(TRANSFER, STRING_UTILITY, "trim\\w*|is(Not)?(Empty|Blank)"),
             createRule(TRANSFER, WRITABLE, "get|getLength|clear"),

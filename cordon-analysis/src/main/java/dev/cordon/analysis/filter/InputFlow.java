@@ -101,7 +101,7 @@ public final class InputFlow implements Opcodes {
      * @param isNumeric whether they are compared as numbers
      * @param isOrdering whether only their order is tested
      * @param isSensitive whether the part may come from a column that is known to be sensitive
-     * @param isParsed whether the part may be a number that is parsed from such a column
+     * @param isParsed whether the part may be a number that is parsed from a field
      * @param isProbed whether a run has shown the field that this operand meets here
      */
     public record Operand(
@@ -115,8 +115,9 @@ public final class InputFlow implements Opcodes {
             boolean isProbed)
             implements Serializable {}
 
-    /** {@code testedOrigins} are the constants and settings that are parsed or compared with anything. */
-    public record Result(Collection<Operand> operands, Set<Origin> testedOrigins, List<Emission> emissions)
+    /** {@code testedOrigins} are those that are parsed or compared with anything; see also {@link SelectorTests}. */
+    public record Result(
+            Collection<Operand> operands, List<Operand> selectors, Set<Origin> testedOrigins, List<Emission> emissions)
             implements Serializable {}
 
     private final ClassHierarchy hierarchy;
@@ -134,12 +135,14 @@ public final class InputFlow implements Opcodes {
 
     private final Set<Origin> testedOrigins = new HashSet<>();
     private final OutputCalls outputs;
+    private final SelectorTests selectors;
     private final DeclaredLibraryFlow declared;
 
     private InputFlow(ClassHierarchy hierarchy, Mapper mapper, Schema schema, Predicate<AbstractInsnNode> isProbed) {
         graph = new OriginGraph(hierarchy, mapper.laterMethods());
         parsers = new VerifiedParsers(mapper.traits(), graph);
         outputs = new OutputCalls(graph);
+        selectors = new SelectorTests(hierarchy, graph);
         this.hierarchy = hierarchy;
         callTargets = new CallTargets(hierarchy);
         executionOrder = Suppliers.memoize(() -> new ExecutionOrder(hierarchy, callTargets, operations));
@@ -163,7 +166,11 @@ public final class InputFlow implements Opcodes {
         flow.graph.markMerges(flow.operations);
         flow.propagateOrigins();
         flow.outputs.addKeyOperands(flow.collector, schema);
-        return new Result(List.copyOf(flow.collector.listOperands()), flow.testedOrigins, flow.outputs.listEmissions());
+        return new Result(
+                List.copyOf(flow.collector.listOperands()),
+                flow.selectors.listSelectors(),
+                flow.testedOrigins,
+                flow.outputs.listEmissions());
     }
 
     private void propagateOrigins() {
@@ -172,7 +179,7 @@ public final class InputFlow implements Opcodes {
     }
 
     /** Every mapper passes both constants and fields through these bundled classes, so their calls count as a library's. */
-    private static boolean isUtility(String owner) {
+    static boolean isUtility(String owner) {
         return owner.startsWith("org/apache/commons/lang");
     }
 
@@ -203,6 +210,7 @@ public final class InputFlow implements Opcodes {
         List<Set<Origin>> values = operation.operands().stream()
                 .map(sources -> readOperand(operation, sources))
                 .toList();
+        selectors.addOperation(operation, values);
         int opcode = instruction.getOpcode();
         Set<Origin> result = switch (instruction) {
             case MethodInsnNode call -> callMethod(operation, call, values);
@@ -261,8 +269,8 @@ public final class InputFlow implements Opcodes {
 
     private Set<Origin> applyInstruction(Operation operation, List<Set<Origin>> values) {
         int opcode = operation.instruction().getOpcode();
-        if (opcode >= ICONST_M1 && opcode <= ICONST_5) {
-            return markUnprobed(operation.instruction(), Set.of(new Constant(opcode - ICONST_0)));
+        if (Arithmetic.findImplicitConstant(opcode) instanceof Integer number) {
+            return markUnprobed(operation.instruction(), Set.of(new Constant(number)));
         }
         if (opcode == MULTIANEWARRAY) {
             // The allocation also stands for the nested arrays.
@@ -294,9 +302,8 @@ public final class InputFlow implements Opcodes {
         } else if (opcode >= IRETURN && opcode <= ARETURN) {
             graph.assignOperand(new Slot(operation.method(), -1), operation, 0, values.getFirst());
         } else if (opcode >= LCMP && opcode <= IF_ICMPLE) {
-            boolean testsEquality =
-                    testsEquality(opcode <= DCMPG ? operation.instruction().getNext() : operation.instruction());
-            collector.addOperands(operation, values, testsEquality ? CallKind.UNKNOWN : CallKind.ORDERING, true);
+            CallKind kind = operation.testsEquality() ? CallKind.UNKNOWN : CallKind.ORDERING;
+            collector.addOperands(operation, Arithmetic.listComparedValues(values), kind, true);
         } else if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
             collector.addOperands(operation, values, CallKind.UNKNOWN, false);
         } else if (opcode >= I2L && opcode <= I2S) {
@@ -319,14 +326,8 @@ public final class InputFlow implements Opcodes {
         return Set.of(Marker.COMPUTED);
     }
 
-    private static boolean testsEquality(AbstractInsnNode jump) {
-        return Set.of(IFEQ, IFNE, IF_ICMPEQ, IF_ICMPNE).contains(jump.getOpcode());
-    }
-
-    /** A switch over strings has the hash codes of its cases as its keys, and then compares the strings. */
     private Set<Origin> addSwitch(Operation operation, Set<Origin> value, List<Integer> keys) {
-        if (operation.operands().getFirst().stream()
-                .noneMatch(source -> source instanceof MethodInsnNode call && call.name.equals("hashCode"))) {
+        if (!operation.switchesOnHashCode()) {
             Set<Origin> cases = keys.stream().map(Constant::new).collect(Collectors.toSet());
             collector.addOperands(operation, List.of(value, cases), CallKind.UNKNOWN, true);
         }
@@ -408,7 +409,7 @@ public final class InputFlow implements Opcodes {
         if (isUtility(call.owner) || hierarchy.findAnalyzedMethod(call.owner, call.name, call.desc) == null) {
             String owner = isUtility(call.owner) ? call.owner : hierarchy.getLibrarySuperclass(call.owner);
             Handle method = new Handle(0, owner, call.name, call.desc, false);
-            result.addAll(callLibrary(operation, method, values));
+            result.addAll(callLibrary(operation, method, Arithmetic.removePunctuation(method, values)));
             result.addAll(declared.applyCall(operation, method, values));
             result.addAll(selectDependences(values));
             values.forEach(graph::addLibraryValue);
@@ -459,9 +460,7 @@ public final class InputFlow implements Opcodes {
             flattened.forEach(value -> value.forEach(origin -> testedOrigins.add(unwrap(origin))));
         }
         CallKind kind = HarmlessCalls.classifyCall(owner, name);
-        if (kind == CallKind.ORDERING
-                && name.startsWith("compare")
-                && testsEquality(operation.instruction().getNext())) {
+        if (kind == CallKind.ORDERING && name.startsWith("compare") && operation.testsEquality()) {
             kind = CallKind.UNKNOWN;
         }
         // Numbers and dates call no code of the job.
@@ -503,9 +502,7 @@ public final class InputFlow implements Opcodes {
         if (collectsElements && kind == CallKind.COMBINATION) {
             outputs.addElements(Set.of(new Allocation(operation.instruction())), operation, flattened);
         }
-        if (name.equals("<init>")
-                && ColumnSelection.parsesNumber(method)
-                && flattened.get(1).contains(Marker.SENSITIVE)) {
+        if (name.equals("<init>") && ColumnSelection.parsesNumber(method) && hasInput(flattened.get(1))) {
             graph.addContent(values.getFirst(), Set.of(Marker.PARSED));
         }
         List<Set<Origin>> sources = new ArrayList<>(List.of(first, returned));
@@ -526,6 +523,10 @@ public final class InputFlow implements Opcodes {
                 if (method.getDesc().endsWith(")L" + owner + ";")) {
                     // A builder returns itself.
                     return values.getFirst();
+                }
+                if (method.getDesc().endsWith(")Z")) {
+                    // Whether the container has changed follows from the comparison of its keys above.
+                    return Set.of(Marker.COMPUTED);
                 }
             }
             case DATE_PATTERN -> {
@@ -602,7 +603,7 @@ public final class InputFlow implements Opcodes {
             result = new HashSet<>(flattened.getFirst());
             result.addAll(returned);
         }
-        if (result.contains(Marker.SENSITIVE) && ColumnSelection.parsesNumber(method)) {
+        if (hasInput(result) && ColumnSelection.parsesNumber(method)) {
             result.add(Marker.PARSED);
         }
         if (!returnsObject(method)) {

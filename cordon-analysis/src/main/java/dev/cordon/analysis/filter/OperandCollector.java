@@ -76,6 +76,10 @@ final class OperandCollector {
             if (!kind.comparesWithinOperand()) {
                 others.remove(index);
             }
+            if (kind == CallKind.REPLACEMENT && index == 2 && !Origins.hasInput(values.get(index))) {
+                // The new text is compared only where the result is.
+                continue;
+            }
             if (others.stream().allMatch(value -> selectInput(value).isEmpty())) {
                 continue;
             }

@@ -52,6 +52,25 @@ record Operation(JobMethod method, AbstractInsnNode instruction, List<Set<Abstra
         return sources.stream().anyMatch(source -> source.getOpcode() == Opcodes.IINC);
     }
 
+    /** For a comparison, a call of a comparing method, or a conditional jump. */
+    boolean testsEquality() {
+        int opcode = (instruction instanceof JumpInsnNode ? instruction : instruction.getNext()).getOpcode();
+        return Set.of(
+                        Opcodes.IFEQ,
+                        Opcodes.IFNE,
+                        Opcodes.IF_ICMPEQ,
+                        Opcodes.IF_ICMPNE,
+                        Opcodes.IF_ACMPEQ,
+                        Opcodes.IF_ACMPNE)
+                .contains(opcode);
+    }
+
+    /** A switch over strings has the hash codes of its cases as its keys, and then compares the strings. */
+    boolean switchesOnHashCode() {
+        return operands.getFirst().stream()
+                .anyMatch(source -> source instanceof MethodInsnNode call && call.name.equals("hashCode"));
+    }
+
     /** A new array or lambda does not, since its content and its result have their own origins. */
     boolean inheritsDependences() {
         return switch (instruction) {

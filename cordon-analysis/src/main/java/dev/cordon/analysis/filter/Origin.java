@@ -15,7 +15,7 @@ public sealed interface Origin extends Serializable {
         UNRESOLVED,
         /** Beside {@link #UNRESOLVED}: the part may be a column that is known to be sensitive. */
         SENSITIVE,
-        /** Beside {@link #SENSITIVE}: the value is derived from the number that the column spells, and not from a character. */
+        /** Beside {@link #UNRESOLVED}: the value is derived from the number that the column spells, and not from a character. */
         PARSED,
         /** Beside a part of the record: it has passed an instruction that the probe did not run. */
         UNPROBED,

@@ -6,10 +6,12 @@ import dev.cordon.format.typed.ValueType;
 import dev.cordon.format.typed.ValueType.Kind;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -69,14 +71,17 @@ final class OrcDecoder implements RecordDecoder {
                         .useUTCTimestamp(true));
         TypeDescription schema = file.getSchema();
         Map<String, String> source = new HashMap<>(Map.of("orc.schema", schema.toString()));
-        if (hasNullMapKeys(schema, file.getStatistics())) {
-            source.put("orc.null-map-keys", "true");
-        }
-        if (listColumns(schema, Category.DECIMAL, Category.TIMESTAMP, Category.TIMESTAMP_INSTANT)
+        if (listColumns(schema, Category.MAP, Category.DECIMAL, Category.TIMESTAMP, Category.TIMESTAMP_INSTANT)
                 .findAny()
                 .isPresent()) {
-            // Either value has one character, so the length of the table does not depend on a field.
-            source.put("orc.regular-values", hasIrregularTimestamps(file) ? "0" : "1");
+            // One character for each column, so that no field decides the length of the table or a job that omits it.
+            BitSet irregularIds = findIrregularTimestamps(file);
+            irregularIds.or(findNullMapKeys(schema, file.getStatistics()));
+            source.put(
+                    "orc.regular-values",
+                    IntStream.rangeClosed(0, schema.getMaximumId())
+                            .mapToObj(id -> irregularIds.get(id) ? "0" : "1")
+                            .collect(Collectors.joining()));
         }
         type = RecordType.create(
                 schema.getCategory() == Category.STRUCT
@@ -116,10 +121,14 @@ final class OrcDecoder implements RecordDecoder {
         }
     }
 
-    /** A job's record reader fails at such a key, even if the mapper never reads the map. */
-    private static boolean hasNullMapKeys(TypeDescription schema, ColumnStatistics[] statistics) {
-        return IntStream.range(0, Math.min(schema.getMaximumId() + 1, statistics.length - 1))
-                .anyMatch(id -> schema.findSubtype(id).getCategory() == Category.MAP && statistics[id + 1].hasNull());
+    /** Returns the IDs of the maps. A job's record reader fails at such a key, even if the mapper never reads the map. */
+    private static BitSet findNullMapKeys(TypeDescription schema, ColumnStatistics[] statistics) {
+        BitSet ids = new BitSet();
+        listColumns(schema, Category.MAP)
+                .mapToInt(TypeDescription::getId)
+                .filter(id -> id + 1 < statistics.length && statistics[id + 1].hasNull())
+                .forEach(ids::set);
+        return ids;
     }
 
     private static Stream<TypeDescription> listColumns(TypeDescription schema, Category... categories) {
@@ -129,10 +138,10 @@ final class OrcDecoder implements RecordDecoder {
     }
 
     /**
-     * Whether a job's record reader may fail at a timestamp, or give another than the table has. It fails at the negative
+     * Returns the IDs of the columns at whose timestamps a job's record reader fails, or may give others. It fails at the negative
      * nanoseconds that ORC's C++ writer stores before 1970, and reads a stripe without a writer's zone in its own zone.
      */
-    private static boolean hasIrregularTimestamps(Reader file) throws IOException {
+    private static BitSet findIrregularTimestamps(Reader file) throws IOException {
         TypeDescription schema = file.getSchema();
         boolean[] included = new boolean[schema.getMaximumId() + 1];
         listColumns(schema, Category.TIMESTAMP, Category.TIMESTAMP_INSTANT).forEach(column -> {
@@ -140,37 +149,46 @@ final class OrcDecoder implements RecordDecoder {
                 included[above.getId()] = true;
             }
         });
+        BitSet ids = new BitSet();
         if (!included[0]) {
-            return false;
+            return ids;
         }
         try (RecordReaderImpl batches =
                 (RecordReaderImpl) file.rows(file.options().include(included))) {
             if (listColumns(schema, Category.TIMESTAMP).findAny().isPresent()) {
                 for (StripeInformation stripe : file.getStripes()) {
                     if (batches.readStripeFooter(stripe).getWriterTimezone().isEmpty()) {
-                        return true;
+                        listColumns(schema, Category.TIMESTAMP, Category.TIMESTAMP_INSTANT)
+                                .forEach(column -> ids.set(column.getId()));
+                        return ids;
                     }
                 }
             }
             for (VectorizedRowBatch batch = schema.createRowBatch(); batches.nextBatch(batch); ) {
-                if (Stream.of(batch.cols).anyMatch(OrcDecoder::hasNegativeNanos)) {
-                    return true;
-                }
+                markNegativeNanos(
+                        List.of(batch.cols),
+                        schema.getCategory() == Category.STRUCT ? schema.getChildren() : List.of(schema),
+                        ids);
             }
         }
-        return false;
+        return ids;
     }
 
     /** An unused element of a vector is zero, or from an earlier batch. */
-    private static boolean hasNegativeNanos(ColumnVector vector) {
-        return switch (vector) {
-            case TimestampColumnVector times -> IntStream.of(times.nanos).anyMatch(nanos -> nanos < 0);
-            case StructColumnVector struct -> Stream.of(struct.fields).anyMatch(OrcDecoder::hasNegativeNanos);
-            case UnionColumnVector union -> Stream.of(union.fields).anyMatch(OrcDecoder::hasNegativeNanos);
-            case ListColumnVector list -> hasNegativeNanos(list.child);
-            case MapColumnVector map -> hasNegativeNanos(map.keys) || hasNegativeNanos(map.values);
-            default -> false;
-        };
+    private static void markNegativeNanos(List<ColumnVector> vectors, List<TypeDescription> columns, BitSet ids) {
+        for (int index = 0; index < vectors.size(); index++) {
+            List<TypeDescription> children = columns.get(index).getChildren();
+            switch (vectors.get(index)) {
+                case TimestampColumnVector times
+                when IntStream.of(times.nanos).anyMatch(nanos -> nanos < 0) ->
+                    ids.set(columns.get(index).getId());
+                case StructColumnVector struct -> markNegativeNanos(List.of(struct.fields), children, ids);
+                case UnionColumnVector union -> markNegativeNanos(List.of(union.fields), children, ids);
+                case ListColumnVector list -> markNegativeNanos(List.of(list.child), children, ids);
+                case MapColumnVector map -> markNegativeNanos(List.of(map.keys, map.values), children, ids);
+                default -> {}
+            }
+        }
     }
 
     private RecordNode createNode(String name, TypeDescription schema, int depth) {

@@ -19,15 +19,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +45,8 @@ final class ParserBinding implements ParsedObject.MemberReader {
     /** By column index. For JSON, only the members whose names this pool knows. */
     private final Map<Integer, String> names = new TreeMap<>();
 
+    private final LineFormat format;
+
     /** The members whose names in made-up lines are not the real ones, which the parser might treat differently. */
     private final BitSet aliasedColumns = new BitSet();
 
@@ -66,6 +65,7 @@ final class ParserBinding implements ParsedObject.MemberReader {
         this.scope = scope;
         this.call = call;
         isJson = scope.shape.isJson;
+        format = new LineFormat(isJson, isJson ? "" : Character.toString(scope.shape.delimiter), names);
         if (isJson) {
             Parsers.of(scope).listMembers().forEach((name, column) -> {
                 names.put(column.getIndex(), Aliases.toWord(name));
@@ -89,6 +89,15 @@ final class ParserBinding implements ParsedObject.MemberReader {
                 .setTrims(trims)
                 .setKeepsNumberText(keepsNumberText)
                 .build();
+    }
+
+    /** The probe outlives the scope. */
+    ParserShiftProbe createShiftProbe() {
+        BitSet sensitiveColumns = new BitSet();
+        names.keySet()
+                .forEach(index -> sensitiveColumns.set(
+                        index, scope.getView().getFacts(index).alwaysWithheld()));
+        return new ParserShiftProbe(call, format, sensitiveColumns, onlyColumnIndex);
     }
 
     /** Returns the result for the current row, or {@link NoValue#UNKNOWN}. */
@@ -161,8 +170,8 @@ final class ParserBinding implements ParsedObject.MemberReader {
 
     private boolean readsRow(RowScope reader, int rowIndex, int[] columnIndexes, int[] fieldEnds) {
         String line = isJson && reader.sanitized
-                ? formatLine(index -> reader.getColumn(index).isWithheld(rowIndex)
-                        ? quoteForJson(WITHHELD_FILLER)
+                ? format.formatLine(index -> reader.getColumn(index).isWithheld(rowIndex)
+                        ? format.quoteForJson(WITHHELD_FILLER)
                         : reader.getColumn(index).getString(rowIndex))
                 : readLine(reader, rowIndex, fieldEnds);
         boolean hasFieldOffsets = !isJson && line.length() == reader.lineBuffer.getLength();
@@ -227,7 +236,7 @@ final class ParserBinding implements ParsedObject.MemberReader {
     }
 
     private boolean probeParser() {
-        Object result = call.parseLine(formatLine(index -> quoteForJson("v" + index)));
+        Object result = call.parseLine(format.formatLine(index -> format.quoteForJson("v" + index)));
         if (result == null || result == ParserCall.FAILED || names.isEmpty()) {
             return false;
         }
@@ -242,7 +251,7 @@ final class ParserBinding implements ParsedObject.MemberReader {
         }
         int index = indexes.iterator().next();
         unquotes = isJson || !"\"v\"".equals(probeField(index, "\"v\""));
-        trims = "v".equals(probeField(index, quoteForJson(" v ")));
+        trims = "v".equals(probeField(index, format.quoteForJson(" v ")));
         keepsNumberText = isJson && Stream.of("12", "-1.50").allMatch(token -> token.equals(probeField(index, token)));
         return true;
     }
@@ -252,7 +261,7 @@ final class ParserBinding implements ParsedObject.MemberReader {
         Object result = call.parseLine(
                 isJson
                         ? JsonTokens.formatObject(Map.of(Objects.requireNonNull(names.get(columnIndex)), field))
-                        : formatLine(index -> index == columnIndex ? field : "v"));
+                        : format.formatLine(index -> index == columnIndex ? field : "v"));
         return hasResultShape(result) ? selectValue(result, columnIndex) : NoValue.UNKNOWN;
     }
 
@@ -302,24 +311,6 @@ final class ParserBinding implements ParsedObject.MemberReader {
                         map.containsKey(names.get(columnIndex)) ? map.get(names.get(columnIndex)) : NoValue.ABSENT;
                     case null, default -> NoValue.UNKNOWN;
                 };
-    }
-
-    private String formatLine(IntFunction<String> fields) {
-        if (!isJson) {
-            return names.keySet().stream()
-                    .map(fields::apply)
-                    .collect(Collectors.joining(Character.toString(scope.shape.delimiter)));
-        }
-        Map<String, String> tokens = new LinkedHashMap<>();
-        names.forEach((index, name) -> {
-            String token = fields.apply(index);
-            tokens.put(name, JsonTokens.isLiteral(token) ? token : "");
-        });
-        return JsonTokens.formatObject(tokens);
-    }
-
-    private String quoteForJson(String value) {
-        return isJson ? '"' + value + '"' : value;
     }
 
     private String getPlaceholder(FieldTerm field) {

@@ -9,6 +9,7 @@ import dev.cordon.protocol.untrusted.ParserMethod;
 import dev.cordon.protocol.verdict.ParserCallKey;
 import dev.cordon.runtime.symbolic.ParsedObject.NoValue;
 import dev.cordon.runtime.symbolic.term.Column;
+import dev.cordon.runtime.symbolic.term.DeferralTrace;
 import dev.cordon.runtime.symbolic.term.FieldTerm;
 import dev.cordon.runtime.symbolic.term.JsonTokens;
 import dev.cordon.runtime.symbolic.term.Placeholders;
@@ -242,6 +243,9 @@ public final class Parsers implements RowScope.ParserState {
                 || !(ParserCall.find(method, use, Objects.requireNonNull(mapper)) instanceof ParserCall call)
                 || !(ParserBinding.learnBinding(scope, call) instanceof ParserBinding binding)) {
             return null;
+        }
+        if (scope.getTrace() instanceof DeferralTrace trace) {
+            trace.recordParser(binding.createShiftProbe());
         }
         BitSet misreadRows;
         if (scope.tracedRows != null) {

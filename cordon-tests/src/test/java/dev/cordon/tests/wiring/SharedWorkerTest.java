@@ -171,6 +171,20 @@ class SharedWorkerTest {
     }
 
     @Test
+    void changeThroughAHandleOrAFieldStaysInItsJob() throws IOException {
+        String name = "org.apache.hadoop.io.VIntWritable";
+        String group = "mapreduce.mapper.regexmapper..group";
+        Map<String, List<String>> changes =
+                Map.of("handle", List.of("-Droute=handle", "Naming"), "field", List.of("-Droute=field", "Naming"));
+
+        assertThat(runBatch("changes", false, 0, changes))
+                .containsEntry("handle/part-r-00000", "ward " + group + "\t4\n")
+                .containsEntry("field/part-r-00000", name + " ward\t4\n");
+        assertThat(runBatch("names", false, 0, Map.of("job", List.of("Naming"))))
+                .containsEntry("job/part-r-00000", name + " " + group + "\t4\n");
+    }
+
+    @Test
     void tablesThatTogetherExceedTheHeapNeedNoProcess() throws IOException {
         Map<String, List<String>> batch = new TreeMap<>();
         for (int index = 0; index < 12; index++) {

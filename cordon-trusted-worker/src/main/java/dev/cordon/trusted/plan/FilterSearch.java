@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.cordon.analysis.JobCode;
+import dev.cordon.analysis.closure.CodeConstants;
 import dev.cordon.analysis.filter.CoverageProbes;
 import dev.cordon.analysis.filter.Emission;
 import dev.cordon.analysis.filter.FlowCache;
@@ -33,10 +34,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -67,8 +70,7 @@ final class FilterSearch {
     private static final Pattern JSON_POINTER = Pattern.compile("(?:/[A-Za-z]\\w*+(?:/\\d(?!\\w))?+)++");
 
     private static final Pattern MEMBER_LOOKUP = Pattern.compile("(get|has|opt|find|required).*|path|at|containsKey");
-    /** The classes that compare a field's characters, and never select a column by its name. */
-    private static final Pattern TEXT_OWNER = Pattern.compile("java/lang/String|java/util/regex/.*|.*/String(s|Utils)");
+    private static final Pattern HEADER_TEST = Pattern.compile("(equals|startsWith|endsWith)(IgnoreCase)?");
 
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
     private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
@@ -76,8 +78,7 @@ final class FilterSearch {
             Splitter.on(CharMatcher.anyOf(" ,;|\t")).omitEmptyStrings();
     private static final Pattern COLUMN_NAME = Pattern.compile("(?!.*\\d{3})[a-z]{2}[a-z\\d_]*");
     private static final int MIN_HEADER_NAMES = 4;
-    /** Smaller integers are instructions of their own, which no alias or trap replaces. */
-    private static final int MIN_PARSED_OPERAND = 6;
+    private static final BigDecimal MIN_NON_ASCII_CODE = BigDecimal.valueOf(128);
     /** A shorter word is the start of too many others. */
     private static final int MIN_PREFIX_LENGTH = 4;
     /** A field that is longer than an operand by more than this does not count as equal to it. */
@@ -91,6 +92,9 @@ final class FilterSearch {
 
     /** The constants of the derived combiner, at each call that emits a value which may hold a sensitive field. */
     private final Set<InputFlow.Operand> combinerOperands = new HashSet<>();
+
+    /** Of the mapper, its replay and the code behind its traps. */
+    private final Set<InputFlow.Operand> selectors = new LinkedHashSet<>();
 
     private final JobConf configuration;
     private final List<Table> tables;
@@ -112,6 +116,7 @@ final class FilterSearch {
     private boolean needsSensitiveField;
 
     private InputFlow.@Nullable Result unprobedFlow;
+    private InputFlow.@Nullable Result probedFlow;
 
     /** {@code code} has the hierarchy of {@code mapper}. */
     FilterSearch(JobCode code, MapperAnalysis mapper, MapperInputs inputs, AnalysisStore store) {
@@ -178,6 +183,38 @@ final class FilterSearch {
         return texts;
     }
 
+    /** Returns the texts that stay inside if the job has any filter on a sensitive column, since they may select it. */
+    Map<String, PlacementReason> listSelectors() {
+        var _ = getUnprobedFlow();
+        Map<String, PlacementReason> texts = new TreeMap<>();
+        for (InputFlow.Operand selector : selectors) {
+            for (String text : listTexts(selector.origin())) {
+                if (NUMBER.matcher(text).matches()
+                        ? mayBeCode(text, selector)
+                        : maySpellValue(text, selector) && !isHeaderOfJoinedTable(selector.origin())) {
+                    texts.putIfAbsent(
+                            text,
+                            createReason(
+                                    selector,
+                                    "this test may select a filter on a sensitive column",
+                                    "select the filter's operands in the driver, and pass only them in a setting"));
+                }
+            }
+        }
+        return texts;
+    }
+
+    /** Returns a filter on a known sensitive column whose operand no alias or trap can replace, as in {@code score == 3}. */
+    Optional<PlacementReason> findImplicitOperand() {
+        return listOperands(mapper, Objects.requireNonNullElseGet(probedFlow, this::getUnprobedFlow)).stream()
+                .filter(operand -> operand.isSensitive() && operand.isParsed() && isImplicitConstant(operand))
+                .filter(operand -> needsSensitiveField || !showsColumn(operand))
+                // The engine's own encoding of a replayed step compares no operand of the job.
+                .filter(operand -> !operand.method().owner().startsWith("cordon/replay/"))
+                .findFirst()
+                .map(this::describeOperand);
+    }
+
     /** Returns the operands of a mapper that cannot be run. */
     Map<String, PlacementReason> listOperands() {
         return selectOperands(listOperands(mapper, getUnprobedFlow()));
@@ -188,7 +225,7 @@ final class FilterSearch {
             MapperProbe probe, CallableRaisingIOE<List<Block>> sampledBlocks, Function<JobCode, LoadedJob> loader)
             throws IOException {
         Map<String, PlacementReason> candidates = listOperands();
-        if (candidates.isEmpty()) {
+        if (candidates.isEmpty() && findImplicitOperand().isEmpty()) {
             return candidates;
         }
         // A run shows only the columns of its own table.
@@ -208,19 +245,33 @@ final class FilterSearch {
             if (sample.trace() instanceof DeferralTrace trace) {
                 reachedBlocks.or(blocks);
                 addTrace(trace, candidates.keySet());
+                needsSensitiveField = needsSensitiveField || hasShiftingParser(job, trace);
             }
-            List<InputFlow.Operand> flow = listOperands(
-                    mapper,
-                    reachedBlocks.isEmpty()
-                            ? getUnprobedFlow()
-                            : analyzeFlow(mapper, probes.selectInstructions(reachedBlocks)));
+            probedFlow = reachedBlocks.isEmpty()
+                    ? getUnprobedFlow()
+                    : analyzeFlow(mapper, probes.selectInstructions(reachedBlocks));
+            List<InputFlow.Operand> flow = listOperands(mapper, probedFlow);
             findVisibleTexts(selectOperands(flow).keySet(), sample);
             operands = selectOperands(flow);
-            if (comparedTexts.containsAll(operands.keySet())) {
+            if (comparedTexts.containsAll(operands.keySet())
+                    && findImplicitOperand().isEmpty()) {
                 break;
             }
         }
         return operands;
+    }
+
+    /** Such a parser is mapped inside in the rows that it misreads, but its caller's operands then meet another column. */
+    private boolean hasShiftingParser(LoadedJob job, DeferralTrace trace) {
+        if (trace.listParsers().isEmpty()) {
+            return false;
+        }
+        Set<String> texts = new TreeSet<>();
+        mapper.reachedMethods().forEach(method -> texts.addAll(CodeConstants.listConstants(method.node())));
+        listSettingNames().forEach(name -> texts.addAll(configuration.getTrimmedStringCollection(name)));
+        return MapperProbe.runJobCode(
+                        job, () -> trace.listParsers().stream().anyMatch(parser -> parser.movesSensitiveField(texts)))
+                .orElse(true);
     }
 
     /** Answers the flow's questions. */
@@ -303,7 +354,9 @@ final class FilterSearch {
 
     private InputFlow.Result analyzeFlow(MapperAnalysis analysis, Predicate<AbstractInsnNode> isProbed) {
         try {
-            return FlowCache.analyzeMethods(store, code, analysis, new TableSchema(), isProbed);
+            InputFlow.Result flow = FlowCache.analyzeMethods(store, code, analysis, new TableSchema(), isProbed);
+            selectors.addAll(flow.selectors());
+            return flow;
         } catch (AnalyzerException e) {
             throw new IllegalStateException("The mapper's analysis has interpreted the same methods", e);
         }
@@ -364,20 +417,15 @@ final class FilterSearch {
                 needsSensitiveField || (mayHideMembers && flow.stream().anyMatch(this::namesUnlistedMember));
         for (InputFlow.Operand operand : Iterables.concat(flow, replayedOperands, combinerOperands)) {
             boolean isProbed = showsColumn(operand);
-            boolean isNumeric = operand.isNumeric()
-                    || operand.origin() instanceof Origin.Constant(Number _)
+            boolean isNumber = operand.origin() instanceof Origin.Constant(Number _)
                     || (operand.origin() instanceof Origin.Setting setting && setting.isNumber());
-            boolean isRange = operand.isOrdering() && !operand.isSensitive();
+            boolean isNumeric = operand.isNumeric() || isNumber;
             for (String text : listTexts(operand.origin())) {
                 boolean isVisible = visibleTexts.contains(text) && !operand.isSensitive();
-                boolean isUnproven = isProbeInconclusive || searchedTexts.contains(text) || !(isProbed || isRange);
+                boolean isUnproven = isProbeInconclusive || searchedTexts.contains(text) || !isProbed;
                 // Two texts are also compared as numbers: by their characters, bytes or hash codes.
-                boolean isText = !isNumeric || (!(operand.origin() instanceof Origin.Constant(Number _)) && !isRange);
                 if ((comparedTexts.contains(text) || (isUnproven && !isVisible))
-                        && ((isNumeric && mayBeCode(text, operand))
-                                || (isText
-                                        && maySpellValue(text, operand)
-                                        && !isHeaderOfJoinedTable(operand.origin())))) {
+                        && ((isNumeric && mayBeCode(text, operand)) || (!isNumber && maySpellValue(text, operand)))) {
                     operands.merge(
                             text,
                             describeOperand(operand),
@@ -407,6 +455,13 @@ final class FilterSearch {
         String subject = combinerOperands.contains(operand)
                 ? "the reducer may filter on a sensitive column in the value that is emitted here"
                 : "the mapper may filter on a sensitive column here";
+        return createReason(
+                operand,
+                subject,
+                "take a public field from the line's split, a CSVRecord or a Row, with a constant or configured index");
+    }
+
+    private static PlacementReason createReason(InputFlow.Operand operand, String subject, String suggestion) {
         return Reasons.createAt(
                         PlacementReason.newBuilder()
                                 .setClassName(operand.method().owner().replace('/', '.'))
@@ -414,7 +469,7 @@ final class FilterSearch {
                                 .setLine(MemberUse.getLine(operand.instruction()))
                                 .build(),
                         subject + ", and such a filter and its operands stay inside",
-                        "take a public field from the line's split, a CSVRecord or a Row, with a constant or configured index")
+                        suggestion)
                 .orElseThrow();
     }
 
@@ -449,38 +504,49 @@ final class FilterSearch {
         return names;
     }
 
-    /** Small and round numbers, and the codes of punctuation, are in most programs. */
+    /** False for the codes of punctuation, which are also the usual indexes, and for the bounds of a parser's character classes. */
     private boolean mayBeCode(String text, InputFlow.Operand operand) {
         if (!NUMBER.matcher(text.trim()).matches()) {
             return text.contains(",") && listWords(text).stream().anyMatch(word -> mayBeCode(word, operand));
         }
         BigDecimal number = new BigDecimal(text.trim()).abs().stripTrailingZeros();
-        if (operand.isParsed() && number.intValue() >= MIN_PARSED_OPERAND) {
+        if (number.compareTo(MIN_NON_ASCII_CODE) >= 0 || number.precision() > 2) {
             return true;
         }
-        boolean boundsCharacterClass = operand.isOrdering() && "09AZaz".indexOf(number.intValue()) >= 0;
-        return needsSensitiveField || (operand.isSensitive() && !boundsCharacterClass)
-                ? number.intValue() >= 128 || Character.isLetterOrDigit(number.intValue()) || number.precision() > 2
-                : number.precision() > 3
-                        || (!operand.isOrdering() && number.intValue() >= 128 && number.intValue() < 1_000);
+        if (operand.isParsed()) {
+            return !isImplicitConstant(operand);
+        }
+        boolean boundsCharacterClass =
+                operand.isOrdering() && !operand.isSensitive() && "09AZaz".indexOf(number.intValue()) >= 0;
+        return Character.isLetterOrDigit(number.intValue()) && !boundsCharacterClass;
+    }
+
+    /** Such a number is an instruction of its own, which no alias or trap replaces. */
+    private static boolean isImplicitConstant(InputFlow.Operand operand) {
+        return operand.origin() instanceof Origin.Constant(Integer number) && number >= -1 && number <= 5;
     }
 
     /**
-     * False for whole names of columns, punctuation, a short number, and what only marks a missing or Boolean value. A sensitive
-     * field's characters are compared with a name only to recognize the header, so only a sensitive column's name counts there.
+     * False for punctuation, what only marks a missing or Boolean value, and names of columns. A field that is known to be sensitive
+     * meets a name only in a lookup or in a test for the header.
      */
     private boolean maySpellValue(String text, InputFlow.Operand operand) {
-        MethodInsnNode call = operand.instruction() instanceof MethodInsnNode method ? method : null;
-        boolean testsSensitiveText = operand.isSensitive()
-                && call != null
-                && TEXT_OWNER.matcher(call.owner).matches();
-        ColumnNames names = testsSensitiveText ? sensitiveNames : columnNames;
+        String methodName = operand.instruction() instanceof MethodInsnNode call ? call.name : "";
+        boolean isLookup = MEMBER_LOOKUP.matcher(methodName).matches();
         List<String> words = listWords(text);
+        if (words.stream().allMatch(CodeCheck::isLiteral)
+                || FilterCheck.isMissingValueMarker(text)
+                || columnNames.spansHeaderFields(text)
+                || (isLookup && !operand.isSensitive() && isHeaderOfJoinedTable(operand.origin()))) {
+            return false;
+        }
+        boolean testsSensitiveText = operand.isSensitive() && !isLookup;
+        if (testsSensitiveText && !HEADER_TEST.matcher(methodName).matches()) {
+            return true;
+        }
+        ColumnNames names = testsSensitiveText ? sensitiveNames : columnNames;
         return !names.consistsOfNames(words)
-                && !names.spansHeaderFields(text)
-                && !FilterCheck.isMissingValueMarker(text)
-                && (testsSensitiveText || !String.join("", words).matches("\\d{1,2}"))
-                && !(call != null && call.name.matches("(starts|ends)With.*") && names.isPartOfFirstName(text));
+                && !(methodName.matches("(starts|ends)With.*") && names.isPartOfFirstName(text));
     }
 
     /** Whether {@code origin} is a constant list of names, among them a key of the mapper's tables such as patient_id. */

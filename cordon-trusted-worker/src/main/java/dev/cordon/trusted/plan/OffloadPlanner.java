@@ -74,6 +74,9 @@ final class OffloadPlanner {
     /** Those of all the job's mappers, whether or not they leave, since another mapper may hold the same text. */
     private final Map<String, PlacementReason> filterOperands = new HashMap<>();
 
+    /** They become operands as soon as the job has one. */
+    private final Map<String, PlacementReason> selectors = new HashMap<>();
+
     private final CodeCheck.Filters filters;
     /** The mappers that have not run, whose comparisons may all be filters. */
     private final Map<MapperInputs, FilterSearch> unprobedMappers = new IdentityHashMap<>();
@@ -154,6 +157,7 @@ final class OffloadPlanner {
                     }
                 }
                 filters.testedTexts().addAll(search.listTestedTexts());
+                search.listSelectors().forEach(selectors::putIfAbsent);
                 unprobedMappers.put(selected, search);
             });
         }
@@ -240,7 +244,7 @@ final class OffloadPlanner {
         FirstRows firstRows = mapFirstRows(selected, runtime, combiner, operands);
         if (spec.getPlacement() != Placement.PLACEMENT_TRUSTED
                 && (hasDelegates || (firstRows != null && isUnfiltered))) {
-            searchFilters(selected, analysis, computedNames, configuration);
+            isUnfiltered &= passesCheck(searchFilters(selected, analysis, computedNames, configuration));
         }
         if (firstRows != null
                 && isUnfiltered
@@ -298,7 +302,8 @@ final class OffloadPlanner {
                         "use constant names and default values"));
     }
 
-    private void searchFilters(
+    /** Adds the operands of the mapper, and returns a filter whose operand would leave with it. */
+    private Optional<PlacementReason> searchFilters(
             MapperInputs selected, MapperAnalysis analysis, Set<String> computedNames, JobConf configuration)
             throws IOException {
         runPendingSearches();
@@ -306,6 +311,7 @@ final class OffloadPlanner {
         if (!computedNames.isEmpty()) {
             search.addComputedNames(computedNames);
             filters.testedTexts().addAll(search.listTestedTexts());
+            search.listSelectors().forEach(selectors::putIfAbsent);
         }
         // With mutable statics, the run has a class loader of its own, and so covers the static initializers.
         MapperTraits traits =
@@ -315,6 +321,7 @@ final class OffloadPlanner {
                     return traits.getReadsFiles() ? SetupFiles.createReplay(job, tables.getTables()) : job;
                 })
                 .forEach(filterOperands::putIfAbsent);
+        return search.findImplicitOperand();
     }
 
     /** The rows that a report selects are often the newest. */
@@ -412,6 +419,9 @@ final class OffloadPlanner {
         FileEntry input = findFirstInput(candidate.inputs());
         while (true) {
             assumed.forEach(filterOperands::putIfAbsent);
+            if (!filterOperands.isEmpty()) {
+                selectors.forEach(filterOperands::putIfAbsent);
+            }
             CodeCheck.Result result = sealCandidates(List.of(candidate), delegates, combiner);
             // An operand that is no constant and no setting was computed from some that would leave.
             for (Map.Entry<String, PlacementReason> filter : assumed.entrySet()) {

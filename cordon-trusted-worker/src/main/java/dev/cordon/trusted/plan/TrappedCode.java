@@ -6,7 +6,6 @@ import dev.cordon.analysis.JobCode;
 import dev.cordon.analysis.mapper.MapperAnalysis;
 import dev.cordon.analysis.mapper.TrapRewriter;
 import dev.cordon.bytecode.JobMethod;
-import dev.cordon.bytecode.MemberUse;
 import dev.cordon.protocol.job.PlacementReason;
 import dev.cordon.protocol.task.BlockPlan;
 import dev.cordon.protocol.untrusted.ClassFile;
@@ -16,6 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * A job's code with traps in place of what the analysis of its mappers could not prove.
@@ -119,11 +124,36 @@ record TrappedCode(
                 && !LibraryStandIns.isReplaced(owner);
     }
 
-    /** The handlers of try-with-resources catch everything, but throw it again. */
     private static boolean catchesErrors(JobMethod method) {
         return method.node().tryCatchBlocks.stream()
-                        .anyMatch(block -> block.type != null && block.type.matches(".*(Error|Throwable)"))
-                && MemberUse.listUses(method).stream()
-                        .noneMatch(use -> use.name().equals("addSuppressed"));
+                .anyMatch(block -> block.type != null
+                        && block.type.matches(".*(Error|Throwable)")
+                        && !isResourceHandler(block.handler));
+    }
+
+    /** A handler of try-with-resources catches everything, but only closes the resource and throws again, or adds a suppressed one. */
+    private static boolean isResourceHandler(LabelNode handler) {
+        if (!(skipLabels(handler) instanceof VarInsnNode caught)) {
+            return false;
+        }
+        boolean hasLoadedCaught = false;
+        for (AbstractInsnNode next = skipLabels(caught.getNext()); ; next = skipLabels(next.getNext())) {
+            if (next instanceof VarInsnNode variable) {
+                hasLoadedCaught = variable.var == caught.var;
+            } else if (next instanceof MethodInsnNode call && call.name.matches("close|addSuppressed")) {
+                if (call.name.equals("addSuppressed") && hasLoadedCaught) {
+                    return true;
+                }
+            } else if (!(next instanceof JumpInsnNode jump
+                    && skipLabels(jump.label) instanceof VarInsnNode load
+                    && load.var == caught.var
+                    && skipLabels(load.getNext()).getOpcode() == Opcodes.ATHROW)) {
+                return next.getOpcode() == Opcodes.ATHROW && hasLoadedCaught;
+            }
+        }
+    }
+
+    private static AbstractInsnNode skipLabels(AbstractInsnNode start) {
+        return start.getOpcode() < 0 ? skipLabels(start.getNext()) : start;
     }
 }

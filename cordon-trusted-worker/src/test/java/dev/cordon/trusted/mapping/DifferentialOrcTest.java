@@ -4,19 +4,29 @@ import static dev.cordon.trusted.mapping.RandomOrcFiles.ROW_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.cordon.analysis.JobCode;
 import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.runtime.input.OrcAdapter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TimeZone;
 import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.orc.OrcFile;
+import org.apache.orc.TypeDescription;
+import org.apache.orc.Writer;
+import org.apache.orc.storage.ql.exec.vector.MapColumnVector;
+import org.apache.orc.storage.ql.exec.vector.TimestampColumnVector;
+import org.apache.orc.storage.ql.exec.vector.VectorizedRowBatch;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -323,6 +333,9 @@ class DifferentialOrcTest {
                 "");
         assertThatThrownBy(job::mapWithOwnReader).isInstanceOf(NullPointerException.class);
         assertThat(job.plan().getExplanation().toString()).contains("null key");
+
+        job.settings.put("orc.include.columns", "0");
+        job.assertExact();
     }
 
     @ParameterizedTest
@@ -351,6 +364,40 @@ class DifferentialOrcTest {
 
         job.settings.put("orc.include.columns", "0");
         job.assertExact();
+    }
+
+    /** The job fails at a column that it includes. One that it omits must not show in what leaves. */
+    @ParameterizedTest
+    @ValueSource(strings = {"timestamp", "map<int,int>"})
+    void omittedSensitiveColumnDoesNotDecideWhatLeaves(String type) throws Exception {
+        JobCode code = addLibrary(compile("", "context.write(new Text(), new OrcValue(new Text()));"), "2.1.4");
+        List<ByteString> sentCodes = new ArrayList<>();
+        for (boolean isIrregular : List.of(false, true)) {
+            TypeDescription schema = TypeDescription.fromString("struct<admitted:timestamp,born:" + type + ">");
+            VectorizedRowBatch batch = schema.createRowBatch();
+            batch.size = 1;
+            if (batch.cols[1] instanceof TimestampColumnVector born) {
+                born.nanos[0] = isIrregular ? -500 : 500;
+            } else if (batch.cols[1] instanceof MapColumnVector map) {
+                map.lengths[0] = 1;
+                map.childCount = 1;
+                map.keys.noNulls = !isIrregular;
+                map.keys.isNull[0] = isIrregular;
+            }
+            Path file = Files.createTempDirectory(directory, "births").resolve("a.orc");
+            try (Writer writer = OrcFile.createWriter(
+                    new org.apache.hadoop.fs.Path(file.toUri()),
+                    OrcFile.writerOptions(new Configuration()).setSchema(schema))) {
+                writer.addRowBatch(batch);
+            }
+            RecordJob job = createJob(code, file, "columns: {born: sensitive}");
+            assertThat(job.plan().hasUntrustedCode()).isEqualTo(!isIrregular);
+
+            job.settings.put("orc.include.columns", "0");
+            sentCodes.add(job.plan().getUntrustedCode().getCode());
+        }
+
+        assertThat(sentCodes.getLast()).isNotEmpty().isEqualTo(sentCodes.getFirst());
     }
 
     private static RecordJob createFlatJob(String members, String mapBody) throws IOException {

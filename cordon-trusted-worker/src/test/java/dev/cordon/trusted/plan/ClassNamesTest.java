@@ -100,6 +100,38 @@ class ClassNamesTest {
         assertThat(job.mapOutside(plan, 0)).isEqualTo(new SourceJob.Outcome(0, Map.of("ORG.EXAMPLE.WARD", ROW_COUNT)));
     }
 
+    /** Only the class that creates the lambda keeps its name, which holds those of its package and its enclosing class. */
+    @ParameterizedTest
+    @CsvSource({
+        "org.example, Lists, Host, true",
+        "org.Wyxoz, Lists, Host, false",
+        "org.example, WyxozLists, Host, false",
+        "org.example, Lists, HostOfWyxoz, false"
+    })
+    void nameThatALambdaKeepsIsChecked(String packageName, String outerName, String hostName, boolean leaves)
+            throws Exception {
+        Map<String, byte[]> classes = job.compileSource("Wards", """
+                package %1$s;
+                import org.apache.hadoop.io.*;
+                public class Wards extends org.apache.hadoop.mapreduce.Mapper<LongWritable, Text, Text, Text> {
+                    @Override
+                    protected void map(LongWritable offset, Text line, Context context) {
+                        %2$s.%3$s.createLambda().run();
+                        context.getCounter("report", org.apache.commons.lang3.ClassUtils.getPackageName("a.b")).increment(1);
+                    }
+                }
+                class %2$s { static class %3$s { static Runnable createLambda() { return () -> {}; } } }
+                """.formatted(packageName, outerName, hostName));
+        JobPlan plan = job.addClasses(classes)
+                .addLibraryMapper(packageName + ".Wards", "/visits")
+                .declareLibraries()
+                .plan();
+
+        assertThat(plan.hasUntrustedCode()).as("%s", plan.getExplanation()).isEqualTo(leaves);
+        assertThat(SourceJob.readSentText(plan).contains("Lists$Host")).isEqualTo(leaves);
+        assertThat(plan.getExplanation().getLabeledWordsList().isEmpty()).isEqualTo(leaves);
+    }
+
     @Test
     void declaredLibrarySeesTheNamesOfOnlyItsArguments() throws Exception {
         Map<String, byte[]> classes = job.compileSource("Wards", """

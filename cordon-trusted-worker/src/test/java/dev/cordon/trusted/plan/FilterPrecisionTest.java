@@ -62,6 +62,16 @@ class FilterPrecisionTest {
         assertThat(job.mapOutside(plan, 0).counts()).containsEntry("ICU", 30L);
     }
 
+    @Test
+    void quoteThatAParserMayAppendIsNoOperandOfAParsedNumber() throws Exception {
+        String parser = PARSER.replace("isQuoted = !isQuoted;", "isQuoted = !isQuoted; field.append('\"');");
+        String body = "if (Double.parseDouble(parseLine(line.toString()).get(2)) > 10) { count(context, \"high\"); }";
+
+        assertThat(job.mapOutside(job.addMapper("/visits", parser, body).plan(), 0)
+                        .counts())
+                .containsEntry("high", 30L);
+    }
+
     /** No row has the ward BURN. */
     @ParameterizedTest
     @ValueSource(

@@ -39,6 +39,32 @@ class LabeledConstantsTest {
                 .doesNotContain(text);
     }
 
+    /** The column payer shows that surname. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "if (fields[2].contains(\"Self\")) { count(context, \"found\"); }",
+                "if (fields[1].equals(settings.get(\"target\"))) { count(context, \"found\"); }",
+                "if (line.toString().contains(\"Self\")) { count(context, \"found\"); }",
+                "if (fields[1].isEmpty() && Arrays.asList(fields).contains(\"Self\")) { count(context, \"found\"); }",
+                "context.write(new Text(\"Self\"), new Text());",
+                "context.write(new Text(fields[1]), new Text(settings.get(\"target\")));",
+                "try { if (fields[1].isEmpty()) { Integer.parseInt(\"Self\"); } }"
+                        + " catch (NumberFormatException e) { context.write(new Text(), new Text(e.getMessage())); }"
+            })
+    void labeledWordStaysInsideInEveryUse(String mapBody) throws Exception {
+        JobPlan plan =
+                job.set("target", "Self").addMapper("/visits", "", mapBody).plan();
+
+        assertThat(SourceJob.readSentText(plan)).doesNotContain("Self");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"^.*quill.*$", "quill of Mr. Quill", "payer note quill", "payer;note;name;Oswin Quill"})
+    void labeledWordStaysInsideAlthoughAColumnHasThatName(String pattern) throws Exception {
+        assertThat(SourceJob.readSentText(planPattern(pattern))).doesNotContainIgnoringCase("quill");
+    }
+
     @Test
     void headerWithAShortLabeledWordStaysInside() throws Exception {
         JobPlan plan = planCondition("line.toString().equals(\"surname,payer,note,name,quill\")");

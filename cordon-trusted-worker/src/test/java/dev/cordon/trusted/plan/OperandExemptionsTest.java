@@ -7,6 +7,7 @@ import dev.cordon.protocol.task.JobPlan;
 import dev.cordon.protocol.untrusted.UntrustedCode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,18 @@ class OperandExemptionsTest {
             Integer.parseInt(fields[3]) == 42 | 42
             Integer.parseInt(fields[3].substring(0, 2)) >= 37 | 37
             new java.math.BigDecimal(fields[3]).intValue() < 65 | 65
+            Integer.parseInt(fields[3]) % 100 == 42 | 42
+            Character.getNumericValue(fields[3].charAt(0)) == 15 | 15
+            fields[3].charAt(0) >= 'Z' | 90
+            List.of(fields[3].split(" ")).contains("suicide") | suicide
+            fields[3].lastIndexOf("hiv_status") >= 0 | hiv_status
+            List.of(fields[3].split(" ")).contains("42") | 42
+            Integer.parseInt(fields[fields[1].length() - 1]) == 42 | 42
+            Integer.parseInt(fields[fields[1].length() - 1]) >= 290 | 290
+            Long.parseLong(fields[fields[1].length() - 1]) == 2500 | 2500
+            fields[fields[1].length() - 1].charAt(0) == 'F' | 70
+            fields[fields[1].length() - 1].lastIndexOf("42") >= 0 | 42
+            "visit_id psychosis mania opioid".lastIndexOf(fields[3]) >= 0 | visit_id psychosis mania opioid
             """)
     void operandOfASensitiveFieldStaysInside(String condition, String operand) throws IOException {
         JobPlan plan = planMapper("", "if (isRare && " + condition + ") { return; }");
@@ -50,6 +63,27 @@ class OperandExemptionsTest {
 
         assertThat(CodeConstants.listConstants(code.getClassesList())).doesNotContain(operand);
         assertThat(plan.getExplanation().toString()).contains("such a filter and its operands stay inside");
+    }
+
+    /** No alias or trap can replace such an operand. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Integer.parseInt(fields[%d]) == 3",
+                "Integer.parseInt(fields[%d]) > 0",
+                "Long.parseLong(fields[%d]) == 1",
+                "Double.parseDouble(fields[%d]) < 1",
+                "Integer.parseInt(fields[%d]) - 42 == 0",
+                "new java.math.BigDecimal(fields[%d]).signum() == 0"
+            })
+    void mapperThatComparesASensitiveNumberWithASmallOneStaysInside(String condition, @TempDir Path directory)
+            throws IOException {
+        for (int columnIndex : List.of(6, 4)) {
+            createJob(directory);
+            JobPlan plan = planMapper("", "if (isRare && " + condition.formatted(columnIndex) + ") { return; }");
+
+            assertThat(plan.hasUntrustedCode()).as("column %d", columnIndex).isEqualTo(columnIndex == 4);
+        }
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import dev.cordon.bytecode.PinningRewriter;
 import dev.cordon.jvm.LoggingLibraries;
 import dev.cordon.jvm.MethodReferences;
 import dev.cordon.jvm.ProcessStateRewriter;
+import dev.cordon.jvm.SharedStateRewriter;
 import dev.cordon.jvm.SqlStatements;
 import dev.cordon.jvm.SystemLoader;
 import dev.cordon.jvm.UnguardedMethods;
@@ -46,7 +47,7 @@ public final class GuardRewriter {
         ClassReader reader = new ClassReader(bytecode);
         ClassWriter writer = UnguardedMethods.createWriter(reader);
         reader.accept(
-                new ClassVisitor(Opcodes.ASM9, new PinningRewriter(writer)) {
+                new ClassVisitor(Opcodes.ASM9, new PinningRewriter(new SharedStateRewriter(writer))) {
                     @Override
                     public MethodVisitor visitMethod(
                             int access, String name, String descriptor, String signature, String[] exceptions) {

@@ -22,6 +22,14 @@ public final class DeferralTrace {
 
     private final Map<Integer, PlacementReason> presenceTestPositions = new HashMap<>();
 
+    private final List<BoundParser> parsers = new ArrayList<>();
+
+    /** A parser of the job whose result the run has read from the columns. */
+    public interface BoundParser {
+        /** Runs job code: whether a made-up line with some of {@code texts} as fields puts a sensitive field elsewhere. */
+        boolean movesSensitiveField(Set<String> texts);
+    }
+
     private record Deferral(int columnIndex, String cause, PlacementReason position) {}
 
     /** Each message is a clause that starts with "the mapper" or "a field". A position may be empty. */
@@ -45,6 +53,14 @@ public final class DeferralTrace {
                 .anyMatch(deferral -> deferral.columnIndex() < 0
                         ? deferral.cause().equals(RowScope.LINE_CAUSE) && !isInParser.test(deferral.position())
                         : isSelected.test(deferral.columnIndex()));
+    }
+
+    public List<BoundParser> listParsers() {
+        return parsers;
+    }
+
+    public void recordParser(BoundParser parser) {
+        parsers.add(parser);
     }
 
     public Set<Assumption> listAssumptions() {

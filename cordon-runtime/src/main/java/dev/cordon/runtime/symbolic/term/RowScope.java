@@ -147,6 +147,11 @@ public final class RowScope implements AutoCloseable {
         tracedRows = rows;
     }
 
+    /** Null unless the run is traced. */
+    public @Nullable DeferralTrace getTrace() {
+        return trace;
+    }
+
     public void markSparse() {
         sparse = true;
     }

@@ -5,6 +5,8 @@ import dev.cordon.tests.slf4j.Log;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -21,11 +23,14 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.BytesWritable;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.io.VIntWritable;
 import org.apache.hadoop.io.WritableComparator;
+import org.apache.hadoop.io.WritableName;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.map.RegexMapper;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
 import org.apache.hadoop.util.Tool;
@@ -93,6 +98,33 @@ public final class NeighborJobs extends Configured implements Tool {
         @Override
         protected void setup(Context context) {
             WritableComparator.define(BytesWritable.class, new Text.Comparator());
+        }
+    }
+
+    /** Emits Hadoop's name of a class, which the setting {@code route} may have it change first. */
+    public static class Naming extends KeyMapper {
+        @Override
+        protected void setup(Context context) throws IOException {
+            try {
+                switch (context.getConfiguration().get("route", "")) {
+                    case "handle" ->
+                        MethodHandles.lookup()
+                                .findStatic(
+                                        WritableName.class,
+                                        "setName",
+                                        MethodType.methodType(void.class, Class.class, String.class))
+                                .invoke(VIntWritable.class, "ward");
+                    case "field" -> RegexMapper.GROUP = "ward";
+                    default -> {}
+                }
+            } catch (Throwable e) {
+                throw new IOException(e);
+            }
+        }
+
+        @Override
+        String createKey(String line) {
+            return WritableName.getName(VIntWritable.class) + " " + RegexMapper.GROUP;
         }
     }
 

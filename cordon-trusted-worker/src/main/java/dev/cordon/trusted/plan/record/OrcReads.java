@@ -31,6 +31,7 @@ record OrcReads(ColumnSources sources, @Nullable String regularValues) {
             "hive\\.exec\\.orc\\.default\\..*|orc\\.(mapred\\.(map\\.)?output"
                     + "|block|bloom|compress|compression|create|dictionary|encoding|memory|overwrite|row\\.index|stripe|write)(\\..*)?");
 
+    private static final String NULL_KEY_REASON = "a map in an input file has a null key, at which ORC's reader fails";
     private static final List<Category> INTEGERS = List.of(Category.BYTE, Category.SHORT, Category.INT, Category.LONG);
     private static final ReadNode NULL = ReadNode.createConstant("", null);
 
@@ -48,8 +49,9 @@ record OrcReads(ColumnSources sources, @Nullable String regularValues) {
         if (!(type.getSource().get("orc.schema") instanceof String fileSchema)) {
             throw new UnsupportedReadException("an input file is not ORC");
         }
+        // Earlier releases marked the whole file.
         if (type.getSource().containsKey("orc.null-map-keys")) {
-            throw new UnsupportedReadException("a map in an input file has a null key, at which ORC's reader fails");
+            throw new UnsupportedReadException(NULL_KEY_REASON);
         }
         TypeDescription file = parseStruct(fileSchema);
         TypeDescription reader = parseStruct(configuration.get(READER_SCHEMA, fileSchema));
@@ -150,9 +152,11 @@ record OrcReads(ColumnSources sources, @Nullable String regularValues) {
             throw new UnsupportedReadException(
                     "an earlier release ingested an input file, and may have changed its decimals or timestamps");
         }
-        if (isTimestamp && "0".equals(regularValues)) {
+        if (regularValues != null && !regularValues.startsWith("1", column.getId())) {
             throw new UnsupportedReadException(
-                    "an input file has a timestamp with negative nanoseconds, or without its writer's zone");
+                    category == Category.MAP
+                            ? NULL_KEY_REASON
+                            : "an input file has a timestamp with negative nanoseconds, or without its writer's zone");
         }
     }
 

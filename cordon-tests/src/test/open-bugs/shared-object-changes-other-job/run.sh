@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One job names a Writable class through a method handle. A later job, which does not, sees that name.
+# One job changes an object that a getter of the JDK returns. A later job, which does not, sees that change.
 source "$(dirname "$0")/../lib/small-cluster.sh"; build; start
 mkdir rows; for index in $(seq 8); do echo "$index" > "rows/$index.txt"; done
 "$CORDON" fs -put rows / || exit 2

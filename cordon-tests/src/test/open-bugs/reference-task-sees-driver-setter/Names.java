@@ -1,6 +1,4 @@
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
@@ -14,26 +12,18 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
 
-/** Emits Hadoop's name of a class, after it has set that to {@code names.alias} if the job has one. */
+/** Emits Hadoop's name of a class, which only the driver changes. */
 public class Names extends Configured implements Tool {
     public static class NameMapper extends Mapper<LongWritable, Text, LongWritable, Text> {
         @Override
         protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
-            String alias = context.getConfiguration().get("names.alias");
-            if (alias != null) {
-                try {
-                    MethodType type = MethodType.methodType(void.class, Class.class, String.class);
-                    MethodHandles.lookup().findStatic(WritableName.class, "setName", type).invoke(VIntWritable.class, alias);
-                } catch (Throwable e) {
-                    throw new IOException(e);
-                }
-            }
             context.write(offset, new Text(WritableName.getName(VIntWritable.class)));
         }
     }
 
     @Override
     public int run(String[] arguments) throws Exception {
+        WritableName.setName(VIntWritable.class, "ward");
         Job job = Job.getInstance(getConf());
         job.setJarByClass(Names.class);
         job.setMapperClass(NameMapper.class);
