@@ -11,3 +11,6 @@ after the independent testers' fixes. 269 pass unchanged. The other ten:
 | `replica-shortage-reaches-job-code`, `side-file-retry` | The task's signal file takes the write permit, so the fault fails the job with the rule's message. The second script's set-up also assumes that the task stays in the worker's process. | Copies printed the message. `TaskRunnerTest` and `RepeatedTaskTest` test the original faults without a signal file. |
 | `restore-leaves-dictionary-unreadable` | The ingest after a restore is refused until `release` or `--policy`; nothing leaves | A copy with `release` and `link open` passes. |
 | `restore-exposes-earlier-job-logs`, `revoked-results-reused-after-failover` | The set-up fails. The second fails the same way on the third release, and the first was already replaced there. | `RestoreTest` for the first |
+
+On 57504d1b, 46 of the 48 earlier scripts about leaks pass. `upgrade-blocked-by-compressed-file` was not run, since it needs the first release's archive.
+The set-up of `setting-name-leaks-labeled-value` fails, because its public control setting now stays inside with its family. A copy whose control is the mapper's class name passes.

@@ -8,4 +8,4 @@
 - **Test:** `IndirectFiltersTest.familyOfSettingsThatASensitiveFieldNamesStaysInside`; all 3 cases failed before the fix.
 - **Cost:** See `leads-code-check.md`.
 - **Not covered:** Under a read with a default value, a suffix that is one lower-case word is only checked against the
-  dictionary. The reproducer of `setting-name-leaks-labeled-value.md` requires that such a family leaves.
+  dictionary. The reproducer of `setting-name-leaks-labeled-value.md` requires that such a family leaves; its family no longer does, so its set-up fails.
