@@ -565,7 +565,7 @@ public final class Scheduler implements UntrustedPool.Listener {
                     getLoad().getTrustedThreads(),
                     untrusted.getThreadCount(),
                     untrusted.getLinkRate().getBytesPerSecond());
-            untrusted.onPlacementDecided();
+            untrusted.onPlacementDecided(decision, sessions.values());
             trusted.onPlacementDecided();
         }
         if (nowNanos >= startAtNanos && !isRecovering) {

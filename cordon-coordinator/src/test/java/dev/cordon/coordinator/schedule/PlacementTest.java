@@ -148,6 +148,34 @@ class PlacementTest {
     }
 
     @Test
+    void jobsThatArePlannedInTurnShareTasks() {
+        Simulation simulation = runSlowPlans(true);
+
+        assertThat(simulation.pool.taskCount).isLessThan(60L * simulation.blockCount / 4);
+        assertThat(simulation.endedJobs.values())
+                .allMatch(job -> job.getRowsMappedUntrusted() > simulation.blockCount / 2);
+    }
+
+    @Test
+    void jobsWaitForNoPlanWhileATrustedWorkerIsIdle() {
+        Simulation simulation = runSlowPlans(false);
+
+        assertThat(simulation.endedJobs.values())
+                .allMatch(job -> job.getRowsMappedUntrusted() > simulation.blockCount / 2);
+    }
+
+    private static Simulation runSlowPlans(boolean usesBothWorkers) {
+        Simulation simulation = new Simulation(1, new Simulation.Setup(2, 1, 1, 26, 2e9, 40));
+        simulation.planSeconds = 0.2;
+        simulation.hasDistinctMappers = usesBothWorkers;
+        for (int index = 0; index < 60; index++) {
+            simulation.addJob(JobModel.createOffloadable(0.02, 0.003, 1_000), Placement.PLACEMENT_AUTO, 1, "night");
+        }
+        simulation.runToEnd(10_000);
+        return simulation;
+    }
+
+    @Test
     void mergingShortensANightOfManyKeys() {
         double unmerged =
                 run(Collections.nCopies(20, MERGEABLE.withMergedShare(0)), Placement.PLACEMENT_AUTO, 2e8, _ -> {});

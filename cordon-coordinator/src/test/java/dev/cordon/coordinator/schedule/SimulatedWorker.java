@@ -395,7 +395,7 @@ final class SimulatedWorker {
                     .mapToDouble(slice -> getSeconds(command.getMap(), slice))
                     .sum();
         }
-        return command.hasPlan() ? 0.005 : simulation.ranges.getSeconds(command.getReduce());
+        return command.hasPlan() ? simulation.planSeconds : simulation.ranges.getSeconds(command.getReduce());
     }
 
     private double getSeconds(MapTask task, JobSlice slice) {

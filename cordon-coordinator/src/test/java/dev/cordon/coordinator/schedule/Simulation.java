@@ -68,6 +68,9 @@ final class Simulation implements JobCatalog {
     long term = 1;
     double taskFaultProbability;
     boolean hasSideEffects;
+    double planSeconds = 0.005;
+    /** Otherwise one worker plans all jobs. */
+    boolean hasDistinctMappers;
     /** When positive, deterministic jobs replay this many splits. Split {@code i} owns every such slice from {@code i} on. */
     int replayedSplitCount;
 
@@ -177,6 +180,8 @@ final class Simulation implements JobCatalog {
                     JobSpec.newBuilder()
                             .setPlacement(placement)
                             .setRunId(runId)
+                            .putAllSettings(
+                                    hasDistinctMappers ? Map.of("mapreduce.job.map.class", "Mapper" + jobId) : Map.of())
                             .addAllSplits(Collections.nCopies(replayedSplitCount, Split.getDefaultInstance()))
                             .setReduceCount(ranges.isEnabled ? model.partitionCount() : 0)
                             .build(),

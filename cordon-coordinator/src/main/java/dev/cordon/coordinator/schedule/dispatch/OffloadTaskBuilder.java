@@ -6,10 +6,12 @@ import dev.cordon.coordinator.schedule.state.JobSchedulingException;
 import dev.cordon.coordinator.schedule.state.OffloadTask;
 import dev.cordon.coordinator.schedule.state.Scan;
 import dev.cordon.coordinator.schedule.state.ScheduledJob;
+import dev.cordon.coordinator.schedule.state.WorkerSession;
 import dev.cordon.protocol.MapperIndexes;
 import dev.cordon.protocol.untrusted.UntrustedJobSlice;
 import dev.cordon.protocol.untrusted.UntrustedTask;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -33,6 +35,15 @@ final class OffloadTaskBuilder {
     /** A job whose block takes less than this fraction of the pool's least task is cheap for that pool. */
     private static final int MAX_TASK_SHORTFALL = 8;
 
+    /** Jobs wait for the plans of others only until the untrusted pool has this much work. */
+    private static final double MAX_DEFERRED_SECONDS = 10;
+
+    private record RunInput(JobQueue.Share share, String manifestHash) {
+        RunInput(ScheduledJob job) {
+            this(job.share, job.spec.getManifestHash());
+        }
+    }
+
     private final JobQueue jobs;
     private final LinkRateEstimator linkRate;
     private final LongSupplier newTaskId;
@@ -45,6 +56,9 @@ final class OffloadTaskBuilder {
 
     /** The scans of which a job waits for its first result. */
     private Set<Scan> unmeasuredScans = Set.of();
+
+    /** The inputs whose measured jobs start no task, because more jobs over them are about to be planned. */
+    private Set<RunInput> deferredInputs = Set.of();
 
     private double minTaskNanos;
     private long nextProbeNanos = Long.MIN_VALUE;
@@ -73,6 +87,20 @@ final class OffloadTaskBuilder {
             boolean isLinkBound = getExpectedBytes(job, 1) > threadBytesPerNano * job.costs.getUntrustedNanos(1);
             (isLinkBound ? linkBoundJobs : cpuBoundJobs).add(job);
         }
+    }
+
+    /**
+     * An idle pool would map all blocks for each job as soon as it is planned, and the trusted pool would then decode each
+     * block once for each job. While every trusted worker has plans queued, none would complete a result anyway.
+     */
+    void deferInputs(double untrustedSeconds, Collection<WorkerSession> sessions) {
+        deferredInputs =
+                untrustedSeconds < MAX_DEFERRED_SECONDS && sessions.stream().allMatch(WorkerSession::hasQueuedPlan)
+                        ? jobs.getAll().stream()
+                                .filter(job -> job.phase == ScheduledJob.Phase.PLANNING)
+                                .map(RunInput::new)
+                                .collect(Collectors.toSet())
+                        : Set.of();
     }
 
     /**
@@ -133,6 +161,9 @@ final class OffloadTaskBuilder {
 
     /** A cheap job that was measured first would otherwise run through the blocks alone. */
     private boolean mayChooseBlock(ScheduledJob job) {
+        if (job.costs.hasLinkEstimate() && !deferredInputs.isEmpty() && deferredInputs.contains(new RunInput(job))) {
+            return false;
+        }
         return !(unmeasuredScans.contains(job.scan)
                 && (isCheap(job)
                         || (job.costs.hasLinkEstimate()

@@ -7,6 +7,8 @@ import dev.cordon.coordinator.schedule.cost.LinkRateEstimator;
 import dev.cordon.coordinator.schedule.state.JobQueue;
 import dev.cordon.coordinator.schedule.state.OffloadTask;
 import dev.cordon.coordinator.schedule.state.ScheduledJob;
+import dev.cordon.coordinator.schedule.state.WorkerSession;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -309,8 +311,9 @@ public final class UntrustedDispatcher {
         }
     }
 
-    public void onPlacementDecided() {
+    public void onPlacementDecided(PlacementPolicy.Decision decision, Collection<WorkerSession> sessions) {
         builder.classifyJobs(getThreadCount());
+        builder.deferInputs(decision.untrustedSeconds(), sessions);
         groups.getAll().forEach(group -> group.isStarved = false);
     }
 

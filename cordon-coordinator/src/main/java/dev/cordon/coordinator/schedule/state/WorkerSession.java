@@ -100,6 +100,14 @@ public final class WorkerSession {
         return admission.countActiveTasks() + ranges.size() * Math.ceilDiv(getCapacity(), 2);
     }
 
+    /** Whether a plan waits for a thread. A stalled one holds none. */
+    public boolean hasQueuedPlan() {
+        return tasks.entrySet().stream()
+                        .filter(entry -> entry.getValue() instanceof Task.Plan && !admission.isStalled(entry.getKey()))
+                        .count()
+                > threadCount;
+    }
+
     public int countIdleThreads() {
         return ranges.isEmpty() ? Math.max(0, threadCount - tasks.size()) : 0;
     }
