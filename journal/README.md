@@ -17,6 +17,8 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [The cost of an ingest and of a day's load](ingest-cost.md)
 - [Repeated passes of a load](ingest-passes.md)
 - [An ingest does not wait for its index](background-indexing.md)
+- [Building the index for later labels](index-recording.md)
+- [Coordinating a large ingest](large-ingest.md)
 - [Reading sources on the workers](worker-loading.md)
 - [Block boundaries and pages](block-boundaries.md)
 - [Converted files](converted-files.md)

@@ -15,6 +15,7 @@ import dev.cordon.ingest.label.dictionary.EntrySet;
 import dev.cordon.ingest.label.dictionary.WithholdingReason;
 import dev.cordon.ingest.label.entry.IndexMemory;
 import dev.cordon.ingest.label.index.LaterLabels;
+import dev.cordon.ingest.label.index.ReadLogPool;
 import dev.cordon.ingest.label.index.TokenIndex;
 import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.ingest.table.Records;
@@ -49,6 +50,7 @@ class TokenIndexTest {
             "{format: tsv, subject: person, common_values: [common], match_words: [words]}";
     private static final List<Integer> VISIBLE_COLUMNS = List.of(1, 2, 3, 4);
     private static final int SUBJECT_COUNT = 12;
+    private static final ReadLogPool LOGS = new ReadLogPool();
 
     @TempDir
     Path directory;
@@ -157,7 +159,7 @@ class TokenIndexTest {
                     IntStream.range(0, 80).mapToObj(_ -> generateValue(random)).toList();
             MemoryIngest.IngestedFile file = ingestVisits(random, values);
             OriginalBlock block = openBlock(file);
-            TokenIndex index = seed % 2 == 0 ? new TokenIndex(memory) : new TokenIndex(memory, 50 * seed);
+            TokenIndex index = new TokenIndex(memory, seed % 2 == 0 ? LOGS : new ReadLogPool(50 * seed));
             EntrySet entries = new EntrySet();
             List<long[]> changedKeys = new ArrayList<>();
             List<Integer> withdrawnColumns = new ArrayList<>();
@@ -274,7 +276,7 @@ class TokenIndexTest {
             Schema schema = Schema.parse(file.table());
             EntrySet entries = (EntrySet) file.dictionary();
             Set<List<Integer>> initiallyWithheld = listWithheldFields(records, entries);
-            TokenIndex index = new TokenIndex(memory);
+            TokenIndex index = new TokenIndex(memory, LOGS);
             List<long[]> changedKeys = new ArrayList<>();
             List<Integer> withdrawnColumns = new ArrayList<>();
             for (int day = 0; day < 30; day++) {

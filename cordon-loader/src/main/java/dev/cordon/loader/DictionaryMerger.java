@@ -16,12 +16,12 @@ import dev.cordon.storage.BlobNames;
 import dev.cordon.storage.DictionaryPaths;
 import dev.cordon.storage.StorageClient;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -43,10 +43,15 @@ public final class DictionaryMerger {
     /** Each range costs one read of every segment. A worker with one core runs two tasks. */
     private static final int MAX_RANGES_PER_WORKER = 2;
 
+    private static final int MAX_REFUSED_COMMITS = 3;
+
     private final Transport transport;
     private final StorageClient storage;
     private final Progress progress;
     private final long minRangeBytes;
+
+    /** Differs after each change that erases the inputs or the blobs of a running merge. */
+    private record Stamp(List<String> statePaths, long purgeCount) {}
 
     DictionaryMerger(Transport transport, StorageClient storage, Progress progress) {
         this(transport, storage, progress, MIN_RANGE_BYTES);
@@ -62,8 +67,10 @@ public final class DictionaryMerger {
 
     /** On return, the merged file counts no segment that was purged before the call. */
     public void mergeIfDue() throws IOException {
-        while (isMergeDue(listState())) {
+        for (int refusalCount = 0; isMergeDue(listState()); ) {
+            Stamp stamp = readStamp();
             String writerTag = BlobNames.createWriterTag();
+            boolean isWritten = false;
             try (var _ = storage.catalog().openLease()) {
                 // Before the listing, so that a later purge reaches the blobs of this merge.
                 storage.catalog()
@@ -72,19 +79,28 @@ public final class DictionaryMerger {
                                 .setWriterTag(writerTag)
                                 .build()));
                 List<FileEntry> inputs = listState();
-                try {
-                    if (isMergeDue(inputs)) {
-                        mergeFiles(inputs, writerTag);
-                    }
-                    return;
-                } catch (IOException e) {
-                    // A purge or another merge fails this one, which then starts over.
-                    if (listPaths(listState()).equals(listPaths(inputs))) {
-                        throw e;
-                    }
+                if (isMergeDue(inputs)) {
+                    FileEntry merged = writeMergedFile(inputs, stamp, writerTag);
+                    isWritten = true;
+                    storage.catalog().commitDictionaryMerge(listPaths(inputs), merged);
+                }
+                return;
+            } catch (InterruptedIOException e) {
+                throw e;
+            } catch (IOException e) {
+                // A purge or another merge fails this one, and the loss of a new replica its commit. It then starts
+                // over.
+                if (stamp.equals(readStamp()) && (!isWritten || ++refusalCount == MAX_REFUSED_COMMITS)) {
+                    throw e;
                 }
             }
         }
+    }
+
+    private Stamp readStamp() throws IOException {
+        return new Stamp(
+                storage.catalog().listFilePaths(STATE),
+                storage.catalog().getPurgeState().getPurgeCount());
     }
 
     private List<FileEntry> listState() throws IOException {
@@ -104,25 +120,21 @@ public final class DictionaryMerger {
                 || (added.size() >= MIN_ADDED_SEGMENTS && sumLengths(added) >= sumLengths(listBlocks(state, MERGED)));
     }
 
-    private void mergeFiles(List<FileEntry> inputs, String writerTag) throws IOException {
-        List<String> inputPaths = listPaths(inputs);
+    private FileEntry writeMergedFile(List<FileEntry> inputs, Stamp stamp, String writerTag) throws IOException {
         FileEntry.Builder merged = FileEntry.newBuilder()
-                .setPath(DictionaryPaths.formatMergedPath(DictionaryPaths.computeVersion(inputPaths), writerTag));
+                .setPath(
+                        DictionaryPaths.formatMergedPath(DictionaryPaths.computeVersion(listPaths(inputs)), writerTag));
         MergeInputs segments = MergeInputs.newBuilder()
                 .addAllMerged(listBlocks(inputs, MERGED))
                 .addAllAdded(listBlocks(inputs, ADDED))
                 .addAllRemoved(listBlocks(inputs, REMOVED))
                 .build();
-        mergeRanges(segments, inputPaths, writerTag).forEach(merged::addAllBlocks);
-        storage.catalog()
-                .commitDictionaryMerge(
-                        inputPaths,
-                        merged.setLength(sumLengths(merged.getBlocksList())).build());
+        mergeRanges(segments, stamp, writerTag).forEach(merged::addAllBlocks);
+        return merged.setLength(sumLengths(merged.getBlocksList())).build();
     }
 
     /** Returns the segments of each range, in order. */
-    private Collection<List<Block>> mergeRanges(MergeInputs inputs, List<String> inputPaths, String writerTag)
-            throws IOException {
+    private Collection<List<Block>> mergeRanges(MergeInputs inputs, Stamp stamp, String writerTag) throws IOException {
         long spooledBytes = sumLengths(inputs.getAddedList()) + sumLengths(inputs.getRemovedList());
         long inputBytes = spooledBytes + sumLengths(inputs.getMergedList());
         int rangeCount = Math.clamp(
@@ -146,8 +158,9 @@ public final class DictionaryMerger {
             tasks.add(new Task(
                     "range " + rangeIndex + " of the dictionary",
                     () -> {
-                        if (isRetry.getAndSet(true)) {
-                            verifyInputs(inputPaths);
+                        // No retry could read a blob that the change has erased.
+                        if (isRetry.getAndSet(true) && !stamp.equals(readStamp())) {
+                            throw new IOException("A purge or another command has changed the dictionary");
                         }
                         return message;
                     },
@@ -156,13 +169,6 @@ public final class DictionaryMerger {
         FileTaskDispatcher.runTasks(
                 transport, tasks, progress.startPass("merging the dictionary", inputBytes + spooledBytes));
         return segmentsByRange.values();
-    }
-
-    /** The blobs of an input that has left the state are erased, so no retry could read them. */
-    private void verifyInputs(List<String> inputPaths) throws IOException {
-        if (!Set.copyOf(storage.catalog().listFilePaths(STATE)).containsAll(inputPaths)) {
-            throw new IOException("A purge or another merge has changed the dictionary");
-        }
     }
 
     private static List<String> listPaths(List<FileEntry> files) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.cordon.ingest.label.dictionary.DictionarySegment;
 import dev.cordon.loader.DictionaryMerger;
+import dev.cordon.loader.Ingester;
 import dev.cordon.loader.Progress;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -87,6 +89,41 @@ class DictionaryMergeTest {
             other.join();
             verifyMergedFile();
         }
+    }
+
+    @Test
+    void purgeDuringAMergeStartsItOver() throws Exception {
+        cluster.catalog.purgePath("/first/0.csv");
+        AtomicBoolean isPurged = new AtomicBoolean();
+        Progress purging = new Progress() {
+            @Override
+            public void reportProgress(double fraction, String phase) {
+                if (!isPurged.getAndSet(true)) {
+                    assertThatNoException().isThrownBy(() -> cluster.catalog.purgePath("/first/31.csv"));
+                }
+            }
+
+            @Override
+            public void reportWarning(String message) {}
+        };
+
+        new DictionaryMerger(cluster.transport, storage, purging, 1).mergeIfDue();
+
+        assertThat(isPurged).isTrue();
+        assertThat(cluster.catalog.listFilePaths(DictionaryPaths.REMOVED)).isEmpty();
+        verifyMergedFile();
+    }
+
+    @Test
+    void releaseMergesWhatIsDue() throws Exception {
+        cluster.catalog.setHeld("/first/5.csv", true);
+        cluster.catalog.purgePath("/first/0.csv");
+
+        try (Ingester ingester = CatalogIncarnationTest.createIngester(cluster)) {
+            assertThat(ingester.releaseFiles("/first")).hasSize(1);
+        }
+
+        verifyMergedFile();
     }
 
     /** Returns the number of its segments. */

@@ -7,6 +7,7 @@ import dev.cordon.ingest.block.OriginalBlock;
 import dev.cordon.ingest.label.dictionary.DictionaryState;
 import dev.cordon.ingest.label.entry.IndexMemory;
 import dev.cordon.ingest.label.index.LaterLabels;
+import dev.cordon.ingest.label.index.ReadLogPool;
 import dev.cordon.ingest.label.index.TokenIndex;
 import dev.cordon.ingest.table.Schema;
 import dev.cordon.protocol.files.Block;
@@ -34,6 +35,7 @@ final class BlockSearch {
     private final WorkerDictionary dictionary;
     private final LocalBlockWriter cores;
     private final IndexMemory memory;
+    private final ReadLogPool logs = new ReadLogPool();
     private final Map<Key, TokenIndex> indexes = new ConcurrentHashMap<>();
 
     /** A relabeling may keep a blob under another policy. */
@@ -76,7 +78,7 @@ final class BlockSearch {
             Block block = request.getBlocks(blockIndex);
             OriginalBlock original = OriginalBlock.open(storage.blobs().readBlob(block));
             Key key = new Key(block.getBlobId(), table);
-            TokenIndex index = indexes.computeIfAbsent(key, _ -> new TokenIndex(memory));
+            TokenIndex index = indexes.computeIfAbsent(key, _ -> new TokenIndex(memory, logs));
             List<Integer> matchingColumns;
             try {
                 matchingColumns = cores.computeOnCore(() -> index.findMatchingColumns(

@@ -359,6 +359,7 @@ final class GroupLeader implements EpochFence.Session {
         lastTickNanos = nowNanos;
         if (nowNanos - lastGatewayMessageNanos > GATEWAY_TIMEOUT.toNanos()) {
             end();
+            LOGGER.warn("The gateway was silent for {} s in epoch {}", GATEWAY_TIMEOUT.toSeconds(), epoch);
             return;
         }
         for (MemberConnection connection : List.copyOf(connections.values())) {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * A bounded number of reads of the dictionary, in lists by their highest bits, each of which is sorted within the
- * processor's cache. It is reused for the columns of a block.
+ * processor's cache.
  */
 final class ReadLog {
     /** The notes of a block have about as many. The log then takes about 50 MB of heap. */

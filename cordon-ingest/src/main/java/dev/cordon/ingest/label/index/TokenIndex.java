@@ -27,7 +27,7 @@ public final class TokenIndex {
     private static final int MAX_SEARCHES_PER_COLUMN = 64;
 
     private final IndexMemory memory;
-    private final int maxLoggedReads;
+    private final ReadLogPool logs;
     private final Map<Integer, ColumnIndex> indexesByColumn = new HashMap<>();
     private DictionaryState.@Nullable Position position;
     private int rowCount;
@@ -39,14 +39,9 @@ public final class TokenIndex {
         int searchCount;
     }
 
-    public TokenIndex(IndexMemory memory) {
-        this(memory, ReadLog.DEFAULT_MAX_READS);
-    }
-
-    /** @param maxLoggedReads bounds the heap of a search, which writes its postings after this many reads */
-    public TokenIndex(IndexMemory memory, int maxLoggedReads) {
+    public TokenIndex(IndexMemory memory, ReadLogPool logs) {
         this.memory = memory;
-        this.maxLoggedReads = maxLoggedReads;
+        this.logs = logs;
     }
 
     /** Returns false only if no column but the withdrawn ones shows a value of the dictionary. */
@@ -88,7 +83,7 @@ public final class TokenIndex {
         }
         List<Integer> matchingColumns = new ArrayList<>();
         @Nullable Subject[] subjectsByRow = new Subject[rowCount];
-        ReadLog log = new ReadLog(maxLoggedReads);
+        ReadLog log = logs.takeLog();
         for (int column : needsSearch(state, withdrawnColumns) ? indexesByColumn.keySet() : List.<Integer>of()) {
             ColumnIndex index = Objects.requireNonNull(indexesByColumn.get(column));
             if (index.pendingRows.isEmpty() || withdrawnColumns.contains(column)) {
@@ -114,6 +109,7 @@ public final class TokenIndex {
                 }
             }
         }
+        logs.returnLog(log);
         return matchingColumns.stream().sorted().toList();
     }
 
