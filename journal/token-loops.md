@@ -27,7 +27,32 @@ in the second pass, in µs for each row.
 | One pass for the anchors of all patterns | 719 | 655 |
 | Separators by vectorized ranges | 6.9% of the samples | 3.8%; 614 and 610 in time |
 
-The first row's parts were built together. Each serves other jobs, so the time by job separates them:
+All changes together, against 57504d1b:
+
+| The loop, three pairs each | Before | After |
+|---|---|---|
+| Sanitized blocks, second pass | 1,381; 1,315; 1,334 | 594; 577; 592 |
+| The same, first pass, with the compilers' threads | 2,313; 2,399; 2,243 | 1,285; 1,345; 1,280 |
+| Completions, and the five cohort jobs on whole blocks; mean of passes 2 to 5 | 169; 170; 177 | 95; 86; 92 |
+| Completions alone (one pair) | 127 | 64 |
+| Whole original blocks, second pass (one pair) | 1,324 | 608 |
+| **Other jobs and text**: 11 mappers on licenses and this manual, third pass (one pair) | 464 | 389 |
+
+So the gain depends on the jobs. Of those 11, the two with omitted iterations fell by 41 and 54%. One that sums the lengths of a tokenizer's tokens rose from 9 to 13 µs, and
+the others fell by 1 to 20%. A text with a character that is not ASCII gets neither the proven tokenizer, the lazy set, the faster `toLowerCase` nor the shared pass of patterns.
+
+On a local cluster (2 + 3 workers on 5 cores, one run each, not paired; every output equals the reference), task CPU time was, in seconds:
+
+| Night | Trusted, before and after | Untrusted, before and after |
+|---|---|---|
+| Wide, 140,000 rows, `untrusted`, cold | 95, 90 | 296, 133 |
+| The same, warm | 71, 60 | 255, 116 |
+| Clinic, 200,000 encounters, `trusted`, cold | 169, 167 | |
+| Clinic, `untrusted`, after that | 109, 111 | 71, 69 |
+
+The later wide nights ran under a profiler. At that size, the comparison of each job's first block with its unmodified mapper is 62% of the trusted map tasks' samples. It does not grow with the rows, and is unchanged.
+
+The first change's parts were built together. Each serves other jobs, so the time by job separates them:
 
 | Jobs | What serves them | Before | After |
 |---|---|---|---|
@@ -44,6 +69,16 @@ Outside, each job's copy of a class has other names, and a function's hash held 
 Omitting an iteration needs no model of the whole loop. `LoopSummary` follows only the paths of a token for which every test fails, and the unmodified body
 handles all other tokens. The tables are read again before each omission, so a body that changes one needs no analysis. A variable is dead at the header if the
 header's stack map frame lacks it, which the JVM verifies. The proofs run on the job's original instructions, and the calls are inserted after the guards.
+
+## Tests
+
+`SharedTextTest` compares rewritten and unmodified loops, `LoopProofsTest` says which are proven, and `TokensTest` and `DifferentialTest` compare the calls with the JDK.
+Of 18 planted defects they found 15, and three tests were added, which fail on the others. Once, 600 generated loops and tokenizers also equaled their unmodified classes.
+
+## What remains
+
+A row outside is still 15 times the limit. Of its 590 µs, 30 patterns take 205 with the note's decoding, the jobs that count syllables 150, the other tokenizing jobs 190, and the cheap jobs 60.
+A table-driven form of `countSyllables` would save about 35 (estimate). The compilers add 3 to 5 s to a cold worker's first 10,000 rows, in 5,700 small compilations and a few dozen large ones, with no single cause.
 
 ## What failed
 
