@@ -22,6 +22,9 @@ import dev.cordon.trusted.job.OwnRecordReader;
 import dev.cordon.trusted.job.SplitMapper;
 import dev.cordon.trusted.map.BlockMapping.OpenBlock;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.hadoop.io.LongWritable;
@@ -41,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway.Init")
 final class VerifyingMapper extends MapperContext {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final JobConf configuration;
     private final MapperTraits traits;
@@ -258,10 +262,7 @@ final class VerifyingMapper extends MapperContext {
     /** Returns false for a file that holds only a byte order mark, in which Hadoop finds no line. */
     private boolean readLine() {
         int start = nextLineStart;
-        int end = start;
-        while (end < bytes.length && bytes[end] != '\n' && bytes[end] != '\r') {
-            end++;
-        }
+        int end = findLineEnd(bytes, start);
         boolean endsWithCrLf = end + 1 < bytes.length && bytes[end] == '\r' && bytes[end + 1] == '\n';
         nextLineStart = Math.min(bytes.length, end + (endsWithCrLf ? 2 : 1));
         lineOffset.set(partOffset + start);
@@ -272,6 +273,23 @@ final class VerifyingMapper extends MapperContext {
         lineKey = input instanceof KeyedLineAdapter keyed ? keyed.extractKey(line, configuration) : lineOffset;
         recordCount += nextLineStart > start ? 1 : 0;
         return nextLineStart > start;
+    }
+
+    /** Returns the index of the first CR or LF from {@code start} on, or the length of {@code text}. */
+    static int findLineEnd(byte[] text, int start) {
+        int end = start;
+        while (end < text.length && text[end] != '\n' && text[end] != '\r') {
+            end++;
+            while (end <= text.length - Long.BYTES && !hasControlByte((long) WORDS.get(text, end))) {
+                end += Long.BYTES;
+            }
+        }
+        return end;
+    }
+
+    /** Whether a byte of {@code word} is at most CR. */
+    private static boolean hasControlByte(long word) {
+        return ((word - 0x0E0E0E0E0E0E0E0EL) & ~word & 0x8080808080808080L) != 0;
     }
 
     private long getBlockEnd() {
