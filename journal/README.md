@@ -150,6 +150,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [What the coordinators spend in a night](coordinator-traffic.md)
 - [The cost of a row in the trusted pool](trusted-row-cost.md)
 - [Cold workers](cold-workers.md)
+- [The fixed costs of the clinic night](night-fixed-costs.md)
 - [Compilation on single-core workers](worker-compilation.md)
 - [Deployed coordinators ignore the training run's profiles](coordinator-profiles.md)
 
