@@ -115,8 +115,11 @@ class MergeTest {
     void eachKeyCrossesOnce() throws Exception {
         JobReport report = awaitExactOutput("clean", startJob("clean", false));
 
+        // A completion that takes over 5 s gets a speculative attempt, which maps its block whole and holds no partial.
+        long wholeBlockCount = (report.getRowsMappedTrusted() - report.getRowsDeferred()) / ROWS_PER_FILE;
+        assertThat(wholeBlockCount).isBetween(0L, (long) report.getAttemptsSpeculative());
         assertThat(listMerges(report.getId())).singleElement().satisfies(merge -> {
-            assertThat(merge.partialCount()).isEqualTo(FILE_COUNT);
+            assertThat(merge.partialCount()).isEqualTo(FILE_COUNT - wholeBlockCount);
             assertThat(merge.holderCount()).isGreaterThan(1);
             assertThat(merge.rangeCount()).isGreaterThan(1);
             assertThat(merge.recomputedCount()).isZero();
