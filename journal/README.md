@@ -81,6 +81,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [One partition on several workers](key-ranges.md)
 - [The trusted merge and reduce](trusted-merge.md)
 - [The trusted CPU time that follows the map](trusted-shuffle-costs.md)
+- [The end of the night on many trusted workers](night-end.md)
 
 ## Jobs and drivers
 

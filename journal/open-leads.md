@@ -33,8 +33,8 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - `ChaosTest.killChangesNoOutputAndLosesNoLinkBytes` missed its 3% by 0.3 points once, at a load average above 200. The
   gap equalled the bytes that the link had accepted and not delivered to the killed gateway. Two possible causes
   are [removed](leads-scheduling.md), but the failure was not reproduced.
-- At a load average above 250, `MergeTest.eachKeyCrossesOnce` once merged 10 partials instead of 12, `ReuseTest` timed out, and a
-  cluster of `JobIsolationTest` elected no leader within 20 s. None was diagnosed. At a load average of up to 330, `ReuseTest` timed
+- At a load average above 250, `ReuseTest` timed out, and a
+  cluster of `JobIsolationTest` elected no leader within 20 s. Neither was diagnosed. At a load average of up to 330, `ReuseTest` timed
   out again, in its last step, and once more at about 220.
 - `LastingFaultTest.subprocessOfALibraryEndsWithItsJob` failed once, since its job had failed before the kill. The job's error was not kept.
   By reading, concurrent tasks of the test's mapper renamed one temporary file; each now has its own.
