@@ -10,7 +10,7 @@ The clinic night took 76 s at 150,000 encounters and 134 s at 600,000, so about 
 
 200,000 encounters with the real vocabulary, `auto`, 2 + 3 pinned workers on 6 cores, restarted without stored analyses before each night. The load average was 80 to 200 on 32 cores,
 so CPU times are nearly twice those of an idle machine. Each figure is one run. The *ratio* divides the trusted workers' CPU time by that of the untrusted map threads, whose work and options
-were fixed; equal runs differ in it by about 3%. Only the four nights of the next table had their outputs checked, and all were exact. The research jobs ran inside throughout.
+were fixed; equal runs differ in it by about 3%. Only the four nights of the next table and the final one had their outputs checked, and all were exact. The research jobs ran inside throughout.
 
 ## Where the time goes, at 57504d1b
 
@@ -44,6 +44,8 @@ and copying configurations 0.7. A third of the coordinators' time is in network 
 | `InlineSmallCode=600`, thresholds half as high, and no profiling while the optimizing compiler has a queue | With two rounds of that warm-up, 3.56 and 3.48 against 3.98 without either. The optimizing compiler took 40 and 38 s against 55. The options were not timed apart. |
 | Jobs wait for the plans of others over the same input | In the simulator, 60 jobs over 40 blocks on 26 threads took 247 tasks, against 2,240 when the rule did not apply. **Not shown on a cluster:** three untrusted workers queue anyway (552 tasks against 559). |
 | The comparison finds line ends by words | That loop had 1.7% of a trusted worker's samples on the wide night. Not timed. |
+
+With all of these, and the other changes up to 83c658d4, the workers took 233 s, a ratio of 3.55, against 265 s and 3.98 at 57504d1b. The research jobs, still inside, had 62 of the tasks' 144 s.
 
 The options were not tuned on the wide night. With 30,000 rows outside, its trusted workers took 100 s against 104, and its untrusted ones 65 against 70, which is within the drift of the leader's time.
 A dry run of a 1 GB ingest took 119 to 120 s against 120 to 121, three times each side by side.
