@@ -43,15 +43,15 @@ once more, with that column of that block kept. An old block that is unreadable 
 
 An export of several parts is split anew each time, and Spark names its parts anew. The keys of all earlier files do not fit a worker, and reading all of them for each new file is quadratic.
 So `MovedRows` has the workers label the replaced and pruned blocks again, and shares only the keys of the fields that this no longer withholds, and of the columns that are withdrawn or
-now show a label. Those are few, and above a limit their columns are withheld whole. The text alone is no key here, since no task knows whether another file showed it.
+now show a label. Those are few, and above a limit their columns are withheld whole. The text alone is a key only for a table without a subject, after a purge, since no task knows whether another file showed it.
 
 A file that keeps fields is checked before the sanitizing. Any other is checked after it, and only in the blocks that have changed, so a correction of one row costs one block. If that finds a field, the command sanitizes again.
 
 ## What it leaves
 
-- A moved record that is also edited is recognized only by its subject.
+- A record whose fields cannot be assigned to columns is recognized only by its bytes, and only in its own file.
 - A new file, an edited note, or a file that is deleted and ingested again is matched only against what is still labeled. No design can do more once the hashes are erased.
 - For a file that precedes a purge, an allowed word releases only the fields that are just that word, and another table's corrected policy releases none.
-- A reload that adds the labeled value to the record that shows it differs from the pool's copy in that field alone, if the field is `public` or the table has no subject.
+- A reload that adds the labeled value to the record that shows it differs from the pool's copy in that field alone, if the field is `public`.
 - A reload of a file that precedes a purge makes its withdrawn columns permanent too, until the file is deleted and ingested again.
 - The keys take 32 to 64 bytes for each kept field of one file, on the heap of the process that reads it.

@@ -1,13 +1,10 @@
 package dev.cordon.loader;
 
 import com.google.common.collect.Collections2;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import dev.cordon.ingest.label.MovedFields;
 import dev.cordon.ingest.label.dictionary.EntrySet;
-import dev.cordon.ingest.policy.PolicyParser;
 import dev.cordon.loader.FileTaskDispatcher.Task;
 import dev.cordon.protocol.files.Block;
 import dev.cordon.protocol.files.FileEntry;
@@ -53,8 +50,8 @@ final class MovedRows {
     private final Set<String> datasets = new HashSet<>();
 
     private final Set<String> earlierPaths = new HashSet<>();
-    /** The datasets with an earlier file that the pool may have. */
-    private final Set<String> sentDatasets = new HashSet<>();
+    /** Whether the pool may have one of those files. */
+    private boolean hasSentFile;
 
     /** What a {@link Search} has found, with the entries of its segments. */
     record Fields(MovedFieldSet stored, EntrySet entries) {
@@ -67,25 +64,18 @@ final class MovedRows {
 
     private MovedRows() {}
 
-    MovedRows(List<Source> changed, Map<String, FileEntry> existingByPath, Collection<FileEntry> pruned)
-            throws IOException {
-        Multiset<String> changedDatasets = HashMultiset.create(Lists.transform(changed, MovedRows::getDataset));
-        for (Source source : changed) {
-            if (existingByPath.get(source.path()) instanceof FileEntry file
-                    && changedDatasets.count(getDataset(source)) > 1) {
-                addFile(file, getDataset(source));
-            }
+    /** A row may move to any file of the command, as from the directory of open cases to that of closed ones. */
+    MovedRows(List<Source> changed, Map<String, FileEntry> existingByPath, Collection<FileEntry> pruned) {
+        List<FileEntry> earlier = new ArrayList<>(pruned);
+        if (changed.size() > 1) {
+            changed.forEach(
+                    source -> earlier.add(existingByPath.getOrDefault(source.path(), FileEntry.getDefaultInstance())));
         }
-        for (FileEntry file : pruned) {
-            if (file.hasTable()) {
-                String dataset = InheritedPolicy.getDataset(
-                        file.getPath(), PolicyParser.parse(file.getTable().getPolicy()));
-                // The export may also have renamed its directory.
-                for (String target :
-                        changedDatasets.contains(dataset) ? Set.of(dataset) : changedDatasets.elementSet()) {
-                    addFile(file, target);
-                }
-            }
+        earlier.removeIf(file -> !file.hasTable());
+        if (!earlier.isEmpty() && !changed.isEmpty()) {
+            earlier.forEach(file -> earlierPaths.add(file.getPath()));
+            changed.forEach(source -> datasets.add(InheritedPolicy.getDataset(source.path(), source.policy())));
+            hasSentFile = earlier.stream().anyMatch(file -> !file.getIsUnsent());
         }
     }
 
@@ -99,27 +89,13 @@ final class MovedRows {
                 : catalog.findFiles(List.copyOf(paths), false).values();
     }
 
-    private void addFile(FileEntry file, String dataset) {
-        if (file.hasTable()) {
-            datasets.add(dataset);
-            earlierPaths.add(file.getPath());
-            if (!file.getIsUnsent()) {
-                sentDatasets.add(dataset);
-            }
-        }
-    }
-
-    private static String getDataset(Source source) {
-        return InheritedPolicy.getDataset(source.path(), source.policy());
-    }
-
     private static boolean isBelowAny(String path, Collection<String> directories) {
         return directories.stream().anyMatch(directory -> path.startsWith(directory + "/"));
     }
 
     /** Whether the file may get rows that the pool has from another one. */
     boolean mayGetSentRows(String path) {
-        return isBelowAny(path, sentDatasets);
+        return hasSentFile && isBelowAny(path, datasets);
     }
 
     Search startSearch(
@@ -180,7 +156,9 @@ final class MovedRows {
             List<Task> tasks = new ArrayList<>();
             for (FileEntry file : Collections2.filter(versions.filesByPath().values(), isChecked::test)) {
                 List<Block> blocks = FileBlocks.listMapBlocks(file).stream()
-                        .filter(block -> block.getRowCount() > 0 && !unchangedIds.contains(block.getSanitizedId()))
+                        .filter(block ->
+                                (block.getRowCount() > 0 || file.getTable().getHasPurgedFields())
+                                        && !unchangedIds.contains(block.getSanitizedId()))
                         .toList();
                 Lists.partition(blocks, BLOCKS_PER_TASK)
                         .forEach(batch -> tasks.add(createTask(file, batch, step, fields)));

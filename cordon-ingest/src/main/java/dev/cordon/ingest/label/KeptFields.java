@@ -15,6 +15,7 @@ import dev.cordon.ingest.table.Schema;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -57,6 +58,16 @@ public final class KeptFields {
     /** @param withdrawnColumns the columns whose every field is kept */
     public void addBlock(OriginalView block, List<Integer> withdrawnColumns) {
         block.getExcludedRecords().forEach(record -> addKey(hashRecord(record.bytes(), 0, record.bytes().length)));
+        visitExcludedFields(block, (excluded, column) -> {
+            long textHash = hashText(excluded, column);
+            if (earlier.getSubjectColumn() >= 0) {
+                addKey(hashField(column, 31 * hashText(excluded, earlier.getSubjectColumn()) + textHash));
+            }
+            if (isSpecific(excluded, column)) {
+                addKey(textHash);
+                hasTexts = true;
+            }
+        });
         BitSet[] rowsByColumn = listKeptRows(block, withdrawnColumns);
         BitSet rows = new BitSet();
         List.of(rowsByColumn).forEach(rows::or);
@@ -75,6 +86,32 @@ public final class KeptFields {
                         addKey(textHash);
                         hasTexts = true;
                     }
+                }
+            }
+        });
+    }
+
+    /** Visits each scanned field of the records that were left out. Any of them may have been the cause, and may lose that by a purge. */
+    void visitExcludedFields(OriginalView block, ObjIntConsumer<RecordParser> visitor) {
+        block.getExcludedRecords().forEach(excluded -> {
+            RecordParser record = earlier.createParser(excluded.bytes(), 0, excluded.bytes().length);
+            if (!record.parseNextRecord()
+                    || record.getStatus() == RecordParser.Status.MISALIGNED
+                    || record.getStatus() == RecordParser.Status.BLANK
+                    || record.getFieldCount() < earlier.getColumnCount()) {
+                return;
+            }
+            for (int column = 0; column < earlier.getColumnCount(); column++) {
+                var declared = earlier.getColumn(column);
+                // A header has the column's name.
+                if (!declared.isSensitive()
+                        && !declared.isPublic()
+                        && !earlier.isStructure(column)
+                        && record.getFieldLength(column) > 0
+                        && !earlier.isNullMarker(record, column)
+                        && !record.getFieldText(column).equals(declared.name())
+                        && !isAllowed(record, column)) {
+                    visitor.accept(record, column);
                 }
             }
         });

@@ -56,10 +56,14 @@ public final class MatchedFields {
         Schema schema = history.next();
         int column = WithholdingReason.getColumnIndex(withheldField);
         WithholdingReason reason = REASONS.get(WithholdingReason.getOrdinal(withheldField));
-        if (schema.isStructure(column)
-                || !(reason == WithholdingReason.DICTIONARY || followsSubject(schema, record, column, reason))) {
+        if (schema.isStructure(column) || !followsText(schema, record, column, reason)) {
             return;
         }
+        int subject = schema.getSubjectColumn();
+        boolean needsSubject = reason != WithholdingReason.DICTIONARY
+                && subject >= 0
+                && record.getFieldLength(subject) > 0
+                && !schema.isNullMarker(record, subject);
         long textHash = hashStoredField(record, column);
         for (int source : history.listSources(column)) {
             // A stricter class withholds more by the operator's choice.
@@ -69,21 +73,17 @@ public final class MatchedFields {
             }
             columns.set(source);
             long key = Entries.combineKeys(textHash, source);
-            keys.addEntry(key | (reason == WithholdingReason.DICTIONARY ? MATCHED : MATCHED_FOR_SUBJECT));
-            if (reason != WithholdingReason.DICTIONARY) {
-                keys.addEntry(Entries.combineKeys(key, hashStoredField(record, schema.getSubjectColumn())) | MATCHED);
+            keys.addEntry(key | (needsSubject ? MATCHED_FOR_SUBJECT : MATCHED));
+            if (needsSubject) {
+                keys.addEntry(Entries.combineKeys(key, hashStoredField(record, subject)) | MATCHED);
             }
         }
     }
 
-    /** Whether the field's text is withheld from all of its subject's records. A public field may only repeat its own record's value. */
-    private static boolean followsSubject(Schema schema, RecordParser record, int column, WithholdingReason reason) {
-        int subject = schema.getSubjectColumn();
-        if (subject < 0 || record.getFieldLength(subject) == 0 || schema.isNullMarker(record, subject)) {
-            return false;
-        }
+    /** Whether the text, with the subject if the record has one, identifies the field. A public field may only repeat its own record's value. */
+    private static boolean followsText(Schema schema, RecordParser record, int column, WithholdingReason reason) {
         return switch (reason) {
-            case OWN_SUBJECT -> true;
+            case DICTIONARY, OWN_SUBJECT -> true;
             case OWN_RECORD, LABEL ->
                 !schema.getColumn(column).isPublic()
                         && !schema.isNullMarker(record, column)

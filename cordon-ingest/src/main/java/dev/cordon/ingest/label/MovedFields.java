@@ -36,6 +36,9 @@ public final class MovedFields {
 
     private static final long PURGED = Entries.createKey(Entries.mix(2), false) | Entries.MARKER;
 
+    /** In place of the subject's hash, in the key of a text that is withheld from every record. */
+    private static final long ANY_SUBJECT = Entries.mix(3);
+
     private final int maxKeyCount;
     private final EntrySet markers = new EntrySet();
     private EntrySet fields = new EntrySet();
@@ -78,6 +81,14 @@ public final class MovedFields {
     /** Labels the rows of {@code block} again, and adds the fields for which that is not enough. */
     public void addBlock(EarlierFile file, OriginalView block, List<Integer> withdrawnColumns, RecordLabeler labeler)
             throws IOException {
+        if (file.precedesPurge() && file.kept() instanceof KeptFields kept) {
+            kept.visitExcludedFields(block, (record, column) -> {
+                if (file.schema().getSubjectColumn() >= 0 || KeptFields.isSpecific(record, column)) {
+                    // Its subject or its text identifies the field, so it needs no hash of the record.
+                    addField(file, record, column, 0, true);
+                }
+            });
+        }
         if (block.getRowCount() == 0) {
             return;
         }
@@ -92,6 +103,7 @@ public final class MovedFields {
             }
             BitSet keptRows = new BitSet();
             IntStream.of(block.getSanitizedView().getWithheldRows(column)).forEach(keptRows::set);
+            BitSet withheldRows = (BitSet) keptRows.clone();
             current.matchedRows[column].andNot(keptRows);
             if (withdrawnColumns.contains(column) || (file.mayHaveLeft() && !current.matchedRows[column].isEmpty())) {
                 keptRows.set(0, block.getRowCount());
@@ -104,16 +116,20 @@ public final class MovedFields {
                 record.setRange(rowStarts[row], rowStarts[row + 1]);
                 record.parseNextRecord();
                 if (file.kept() == null || !file.kept().isAllowed(record, column)) {
-                    addField(file, rows, record, column);
+                    addField(file, record, column, hashRecord(rows, record), withheldRows.get(row));
                 }
             }
         }
     }
 
-    private void addField(EarlierFile file, Records rows, RecordParser record, int column) {
+    private void addField(EarlierFile file, RecordParser record, int column, long recordHash, boolean wasWithheld) {
         long textHash = hashText(file.schema(), record, column);
-        addEntry(Entries.combineKeys(textHash, hashRecord(rows, record)) | FIELD);
-        if (file.schema().getSubjectColumn() >= 0) {
+        boolean hasSubject = file.schema().getSubjectColumn() >= 0;
+        // Without a subject, only the dictionary can have withheld the field, and so from every record with its text.
+        boolean followsText =
+                !hasSubject && wasWithheld && file.precedesPurge() && KeptFields.isSpecific(record, column);
+        addEntry(Entries.combineKeys(textHash, followsText ? ANY_SUBJECT : recordHash) | FIELD);
+        if (hasSubject) {
             addEntry(Entries.combineKeys(textHash, hashSubject(file.schema(), record)) | FIELD);
         }
         addEntry(getColumnKey(file.schema(), column) | KEPT_COLUMN);
@@ -198,7 +214,8 @@ public final class MovedFields {
                 long textHash = hashText(schema, record, column);
                 if (wholeColumns.get(column)
                         || hasEntry(entries, Entries.combineKeys(textHash, recordHash))
-                        || hasEntry(entries, Entries.combineKeys(textHash, subjectHash))) {
+                        || hasEntry(entries, Entries.combineKeys(textHash, subjectHash))
+                        || hasEntry(entries, Entries.combineKeys(textHash, ANY_SUBJECT))) {
                     positions.add(KeptFields.encodePosition(record, column));
                 }
             }

@@ -23,7 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileWriter;
@@ -238,6 +240,61 @@ class WithheldFieldTest {
         }
         ingester.relabelFiles(dataset, null);
         assertThat(listWithheldRows(dataset + previous)).containsExactly(1);
+    }
+
+    @Test
+    void anErasedNameStaysWithheldInARecordWithoutASubjectThatIsEditedAndMoved() throws IOException {
+        String policy = NOTES.replace("subject: mrn,", "");
+        ingest("/edited-names", NAMES, "name,ward\nEdna Editmove,x\n");
+        ingest("/edited/a.csv", policy, formatNotes(1, "routine visit", "met Edna Editmove"));
+        cluster.catalog.purgePath("/edited-names");
+
+        ingester.ingestFiles(
+                List.of(createSource("/edited/b.csv", policy, formatNotes(2, "routine visit", "met Edna Editmove"))),
+                new Ingester.Options(false, true, "/edited"));
+
+        assertThat(listWithheldRows("/edited/b.csv")).containsExactly(1);
+    }
+
+    /** A rare quoted note keeps its whole record inside. */
+    @ParameterizedTest
+    @CsvSource({"Same, a.csv, true", "Sibling, b.csv, true", "Other, closed/b.csv, false"})
+    void anErasedNameStaysWithheldWhereverTheReloadPutsIt(String kind, String target, boolean isQuoted)
+            throws IOException {
+        String directory = "/wherever/" + kind + "/";
+        String name = "Quinn " + kind + "feather";
+        String row = (isQuoted ? "W1,\"stable, met %s\",%d\n" : "W1,met %s,%d\n");
+        String others = formatNotes(
+                1,
+                IntStream.range(0, 100)
+                        .mapToObj(index -> "slept well" + "!".repeat(index))
+                        .toArray(String[]::new));
+        ingest("/wherever-names/" + kind, NAMES, "name,ward\n" + name + ",x\n");
+        ingest(directory + "a.csv", NOTES, others + row.formatted(name, 1));
+        cluster.catalog.purgePath("/wherever-names/" + kind);
+
+        Map<String, String> contents = new HashMap<>(Map.of("a.csv", others));
+        contents.put(target, others + row.formatted(name, 2));
+        List<Source> sources = new ArrayList<>();
+        for (Map.Entry<String, String> file : contents.entrySet()) {
+            sources.add(createSource(directory + file.getKey(), NOTES, file.getValue()));
+        }
+        ingester.ingestFiles(sources, new Ingester.Options(false, true, ""));
+
+        assertThat(cluster.catalog.getFile(directory + target).getBlocks(0).getRowCount())
+                .isEqualTo(isQuoted ? 100 : 101);
+        assertThat(listWithheldRows(directory + target)).isEqualTo(isQuoted ? new int[0] : new int[] {100});
+    }
+
+    @Test
+    void aReloadDoesNotSingleOutAFieldThatItsOwnRecordLabels() throws IOException {
+        String policy = "{format: csv, columns: {name: sensitive, note: scan, day: public}}";
+        String rows = "name,note,day\nMara Drevany,routine visit,1\n%s,called Otto Ownrecord,1\n";
+        ingest("/own-record", policy, rows.formatted("Ansel Brightwater"));
+
+        ingest("/own-record", policy, rows.formatted("Otto Ownrecord"));
+
+        assertThat(listWithheldRows("/own-record")).containsExactly(0, 1);
     }
 
     @Test
