@@ -15,7 +15,7 @@ import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,7 +31,7 @@ public final class SharedStateGuard {
             Pattern.compile("java\\.util\\.(Collections\\$(Empty|Unmodifiable|Singleton)|ImmutableCollections).*");
 
     /** The internal names of the shared classes among a class and its superclasses, and the names of their static fields. */
-    private record SharedSupertypes(List<String> classNames, Set<String> fieldNames) {}
+    private record SharedSupertypes(List<String> classNames, Predicate<String> fieldNames) {}
 
     private static final ClassValue<SharedSupertypes> SUPERTYPES = new ClassValue<>() {
         @Override
@@ -39,28 +39,34 @@ public final class SharedStateGuard {
             List<Class<?>> shared = Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
                     .filter(supertype -> supertype != Object.class && isShared(supertype))
                     .toList();
-            return new SharedSupertypes(
-                    shared.stream().map(Type::getInternalName).toList(),
-                    shared.stream()
-                            .flatMap(supertype -> Arrays.stream(supertype.getDeclaredFields()))
-                            .filter(field -> Modifier.isStatic(field.getModifiers())
-                                    && !Modifier.isPrivate(field.getModifiers()))
-                            .map(Field::getName)
-                            .collect(Collectors.toUnmodifiableSet()));
+            List<String> classNames = shared.stream().map(Type::getInternalName).toList();
+            try {
+                return new SharedSupertypes(
+                        classNames,
+                        shared.stream()
+                                .flatMap(supertype -> Arrays.stream(supertype.getDeclaredFields()))
+                                .filter(field -> Modifier.isStatic(field.getModifiers())
+                                        && !Modifier.isPrivate(field.getModifiers()))
+                                .map(Field::getName)
+                                .collect(Collectors.toUnmodifiableSet())::contains);
+            } catch (LinkageError _) {
+                // A field has the type of an absent optional class, so any name may be shared.
+                return new SharedSupertypes(classNames, _ -> true);
+            }
         }
     };
 
     private SharedStateGuard() {}
 
     public static void beforeStaticWrite(Object[] ownerArray, String name) {
-        if (getSupertypes(ownerArray).fieldNames().contains(name)) {
+        if (getSupertypes(ownerArray).fieldNames().test(name)) {
             reportChange("putstatic on", ownerArray.getClass().getComponentType(), name);
         }
     }
 
     /** No guard follows {@code value}, so its read counts as a change. */
     public static void afterStaticRead(@Nullable Object value, Object[] ownerArray, String name) {
-        if (getSupertypes(ownerArray).fieldNames().contains(name) && !isImmutable(value)) {
+        if (getSupertypes(ownerArray).fieldNames().test(name) && !isImmutable(value)) {
             reportChange("getstatic on the mutable", ownerArray.getClass().getComponentType(), name);
         }
     }
@@ -126,6 +132,11 @@ public final class SharedStateGuard {
             member = MethodHandles.reflectAs(Member.class, handle);
         } catch (IllegalArgumentException _) {
             // It is bound, or invokes another handle.
+            return;
+        } catch (LinkageError _) {
+            // Another member names an absent optional class, so the target is unknown.
+            ProcessStateGuard.notifyListener(
+                    "a method handle of an incomplete class", ProcessStateGuard.Effect.CHANGES_SHARED_CLASS);
             return;
         }
         if (member instanceof Field field) {

@@ -75,7 +75,10 @@ class SharedStateRewriterTest {
                 "DefaultMetricsSystem.setInstance(null)",
                 "DefaultMetricsSystem.setMiniClusterMode(true)",
                 "Function<String, ?> initializer = DefaultMetricsSystem::initialize",
-                "Order.define(Text.class, null)"
+                "Order.define(Text.class, null)",
+                "class Absent {} class Host { static void run() {} static void use(Absent absent) {} }"
+                        + " new java.io.File(Task.class.getResource(\"Task$1Absent.class\").toURI()).delete();"
+                        + " lookup.findStatic(Host.class, \"run\", methodType(void.class))"
             })
     void changeOfASharedClassIsReported(String statement) throws Exception {
         assertThat(findFirstEffect(statement)).isEqualTo(Effect.CHANGES_SHARED_CLASS);

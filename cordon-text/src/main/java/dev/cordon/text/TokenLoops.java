@@ -30,7 +30,6 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
  */
 public final class TokenLoops implements Opcodes {
     private static final String OBJECT = "java/lang/Object";
-    private static final String STRING_ARRAY = "[Ljava/lang/String;";
     private static final int HEADER_LENGTH = 6;
     private static final List<Integer> ARRAY_HEADER = List.of(ILOAD, ILOAD, IF_ICMPGE, ALOAD, ILOAD, AALOAD);
     private static final Map<String, String> FETCHES_BY_TEST = Map.of(
@@ -158,7 +157,7 @@ public final class TokenLoops implements Opcodes {
             if (instruction instanceof FrameNode frame && graph.getFrames().isReachable(frame)) {
                 int frameIndex = method.instructions.indexOf(frame);
                 for (int index = 0, slot = 0; index < frame.local.size(); index++) {
-                    if (frame.local.get(index).equals(STRING_ARRAY)
+                    if (frame.local.get(index) instanceof String
                             && graph.getFrames()
                                     .getLocal(frameIndex, slot)
                                     .insns

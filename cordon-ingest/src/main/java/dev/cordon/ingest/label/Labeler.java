@@ -234,9 +234,17 @@ public final class Labeler {
         }
         int[] fields = Ints.toArray(result.getWithheldFieldsList());
         result.clearWithheldFields();
-        for (int index = 0, start = 0; index < result.getLengthsCount(); index++) {
+        for (int index = 0, start = 0, offset = 0;
+                index < result.getLengthsCount();
+                offset += result.getLengths(index++)) {
             int end = start + result.getWithheldCounts(index);
             if (rareRecords.get(index)) {
+                for (int field : Arrays.copyOfRange(fields, start, end)) {
+                    result.addRareFieldsBuilder()
+                            .setRecordStart(offset)
+                            .setRecordLength(result.getLengths(index))
+                            .setWithheldField(field);
+                }
                 result.setWeights(index, -Exclusion.UNUSUAL_SHAPE.ordinal())
                         .setHashes(index, 0)
                         .setWithheldCounts(index, 0);

@@ -10,6 +10,7 @@ import dev.cordon.ingest.label.entry.Entries;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
+import dev.cordon.protocol.ingest.RareField;
 import dev.cordon.protocol.ingest.RecordLabels;
 import java.util.BitSet;
 import java.util.List;
@@ -49,6 +50,11 @@ public final class MatchedFields {
             for (; index < end; index++) {
                 addField(history, record, labels.getWithheldFields(index));
             }
+        }
+        for (RareField field : labels.getRareFieldsList()) {
+            record.setRange(field.getRecordStart(), field.getRecordStart() + field.getRecordLength());
+            record.parseNextRecord();
+            addField(history, record, field.getWithheldField());
         }
     }
 

@@ -11,6 +11,7 @@ import dev.cordon.ingest.label.record.LabelReader;
 import dev.cordon.ingest.table.RecordParser;
 import dev.cordon.ingest.table.Records;
 import dev.cordon.ingest.table.Schema;
+import dev.cordon.protocol.ingest.RareField;
 import dev.cordon.protocol.ingest.RecordLabels;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -171,6 +172,12 @@ public final class MovedFields {
                     }
                 }
                 start += labels.getLengths(entry);
+            }
+            for (RareField field : labels.getRareFieldsList()) {
+                int row = Arrays.binarySearch(rowStarts, field.getRecordStart());
+                if (row >= 0) {
+                    addField(row, field.getWithheldField());
+                }
             }
         }
 

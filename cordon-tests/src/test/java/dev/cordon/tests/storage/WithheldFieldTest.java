@@ -287,6 +287,25 @@ class WithheldFieldTest {
     }
 
     @Test
+    void aReloadDoesNotSingleOutARecordThatItLeavesOut() throws IOException {
+        String notes = formatNotes(
+                        1,
+                        IntStream.range(0, 100)
+                                .mapToObj(index -> "slept well" + "!".repeat(index))
+                                .toArray(String[]::new))
+                + "R1,\"stable, met Rhea Rarequote\",1\n";
+        ingest("/rare/notes", NOTES, notes);
+
+        ingester.ingestDatasets(
+                List.of(
+                        List.of(createSource("/rare/notes", NOTES, notes + "R2,admitted,2\n")),
+                        List.of(createSource("/rare-names/a.csv", NAMES, "name,ward\nRhea Rarequote,x\n"))),
+                new Ingester.Options(false, true, ""));
+
+        assertThat(listWithheldRows("/rare/notes")).hasSize(100);
+    }
+
+    @Test
     void aReloadDoesNotSingleOutAFieldThatItsOwnRecordLabels() throws IOException {
         String policy = "{format: csv, columns: {name: sensitive, note: scan, day: public}}";
         String rows = "name,note,day\nMara Drevany,routine visit,1\n%s,called Otto Ownrecord,1\n";
