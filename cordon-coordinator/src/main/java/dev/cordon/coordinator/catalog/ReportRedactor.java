@@ -7,6 +7,7 @@ import dev.cordon.protocol.catalog.PathState;
 import dev.cordon.protocol.cataloglog.StoredJob;
 import dev.cordon.protocol.job.JobReport;
 import dev.cordon.protocol.job.JobState;
+import dev.cordon.storage.JarPaths;
 import dev.cordon.storage.PathDigests;
 import dev.cordon.storage.RecoveryPaths;
 import java.util.ArrayList;
@@ -164,6 +165,7 @@ final class ReportRedactor {
         for (FileVersion file :
                 derivedOutputs.isEmpty() ? List.<FileVersion>of() : namespace.listVersions(CatalogPaths.ROOT)) {
             storedPaths.add(file.getPath());
+            JarPaths.findSourcePath(file.getPath()).ifPresent(storedPaths::add);
             storedPaths.addAll(file.getMetadata().getRetiredPathsList());
         }
         Set<String> listedPaths = new HashSet<>();
