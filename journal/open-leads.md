@@ -48,3 +48,13 @@ What the fixes left undone, and what testers suspected without a script. Develop
 - Eleven calls exited with 3 after only 2 to 6 s under faults; not examined.
 - By reading, all three replicas of a block can move to added workers, which a client with an earlier directory does not know (`BlobClient.sortByHealth`). One run from 3 to 6 workers passed. The read's error names that cause.
 - By reading, `format-request` stays valid until `cluster status` runs in the deploy directory. A first such run after the loss of all coordinator disks would create an empty catalog.
+
+## From the testers of the speed work
+
+- Netty's `Unpooled.buffer()` now gives a job a process of its own, as `Logger.setUseParentHandlers` does. The guard that fires was not traced. 15 other libraries still share the worker.
+- A label inside a Spark struct without member names, such as `{[dx], epic}`, in a CSV column above the `label_column` was ignored. It was seen only in process.
+- A worker whose untrusted attempt fails to verify a class logs nothing, although the job's report points to its log.
+- By reading, an ORC file that 57504d1b ingested has one mark for all columns, so its jobs stay inside until it is ingested again. No release wrote that mark.
+- `PlacementTest.leaderFailoverKeepsFinishedWork` passes for its seed only: at 57504d1b other seeds cost 4.5 to 14.3 s against its 10, since `LinkRateEstimator` overshoots.
+- The trusted warm-up went on during a night on 4 of 7 workers, for 1 to 2.7 s each, although it should pause.
+- Not tried: a full disk under the index, typed files in shards, an ingest of over 128 files with witnesses, hung reducers beside large ones, and bytecode of other compilers in token loops.

@@ -53,3 +53,22 @@ The trade is reasonable. The intersection argument holds for five voters, and th
 The proof is sound: L, A and the workers have equal states in both executions, and B is silent in both. It shows the impossibility only under the requirement to survive one old disk together with
 one silent member, which the page should state as its premise. The marks are detection only: until a worker with a newer mark reaches the leader, the old catalog serves reads, purged files' names included,
 and accepts changes. The page lists the gaps honestly.
+
+## The changed tests from 57504d1b to 7e6940c7
+
+Another model, which wrote none of these changes, read each removed or changed line of an existing test. It ran none of them.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `MergeTest.eachKeyCrossesOnce` | Intended change, slightly **weaker** | Without a speculative attempt it asserts what it did. A block that such an attempt mapped whole has no partial, so the old count was wrong under load, and the new one is still exact. The output and the limit on link bytes are unchanged. But the tolerated blocks are bounded only by the job's speculative attempts of any kind, so needless speculation passes, and each such block also lowers the link bytes, whose limit was not scaled. |
+| `SimulatedWorker` | Intended change | A task that answers with ranges takes no thread, as `Reduction.needsCpuThread` now does. It also bypasses the simulated queue, so no simulation has one that waits there. Planning takes 5 ms by default, as before. Store sizes and trace locations are additions, and a request for locations draws no task fault of its own. |
+| `SimulatedRanges`, `Simulation` | Intended change | Estimates are the same proportions, in bytes, since the scheduler now orders by them. They are exact, so no simulation has a wrong estimate. No seed, limit or invariant changed. |
+| `LabelModelTest` | Intended change; as strict | The invariant, seeds, random draws and both minimum counts are unchanged, and the reloaded file is still checked. A new file in each step adds a check. It alone can now satisfy the minimum counts, so they no longer show that a reloaded file shows any name. |
+| `WithheldFieldTest` | Intended change | A helper was extracted. The test of a block that was withdrawn whole now marks an upgrade, with the same assertion. Without the mark the block now stays withdrawn, which is safer, and `aBlocksOnlyVisibleColumnStaysWithdrawn` covers that. |
+| `CatalogTest` | Intended change | Still exact lists. `/temporary` stores nothing after its rename, and `/published` is still required. `/derived` got a file so that it is still listed, which also advances the revision by one. |
+| `TypedSourceTest` | Intended change, stricter | One character for each column; the timestamp's still differs with the zone. |
+| `PostingsRecorderTest` | Intended change, **weaker** for one size | 65,535 rows now require only a superset of the rows, since that index means all rows and the recorder halves its precision there. 65,534 was added as the exact boundary. No row may be missing at any size, and full logs are new cases. |
+| `TrustedSamplesTest` | Intended change | An exact count for each input. One more sample, the mapper with state, may stay inside. As before, it does not name the jobs that do. |
+| `TokenIndexTest`, `FlattenedPathTest`, `SharedTextTest`, `PureFunctionsTest`, `BatchTest`, `TaskProcessJob` | Stricter | More cases, with the same assertions. The hook that writes `jvm` must now join its task's thread first. |
+| `SegmentMergerTest`, `NumericFormsTest`, `RetainedBatchesTest`, `RoundCacheTest`, `FileTaskDispatcherTest`, `CatalogDriver`, `ScriptedCluster`, `StubWorker` | As strict | Signatures, visibility and moved helpers. `NumericFormsTest` passes -1, so that no character class is skipped. |
+| The deleted scripts in `open-bugs` | Intended change | They were expected to fail, and their bugs are reported as fixed. Their successors were not compared with them line by line. |
