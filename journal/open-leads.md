@@ -51,7 +51,7 @@ What the fixes left undone, and what testers suspected without a script. Develop
 
 ## From the testers of the speed work
 
-- Netty's `Unpooled.buffer()` now gives a job a process of its own, as `Logger.setUseParentHandlers` does. The guard that fires was not traced. 15 other libraries still share the worker.
+- Netty's `Unpooled.buffer()` now gives a job a process of its own, as each setter of `java.util.logging.Logger` does, even on an anonymous logger. So `ObservedReuseTest`'s case `filter` now shows only that such a job is not reused, and no longer that a serialized log record counts as the clock. The guard that fires for Netty was not traced. 15 other libraries still share the worker.
 - A label inside a Spark struct without member names, such as `{[dx], epic}`, in a CSV column above the `label_column` was ignored. It was seen only in process.
 - A worker whose untrusted attempt fails to verify a class logs nothing, although the job's report points to its log.
 - By reading, an ORC file that 57504d1b ingested has one mark for all columns, so its jobs stay inside until it is ingested again. No release wrote that mark.

@@ -121,7 +121,9 @@ class ObservedReuseTest {
                                         case "sample" -> "Well";
                                         case "subclass" -> "getToday";
                                         case "calendar" -> "SimpleDateFormat";
-                                        case "format", "filter" -> "serializeObject";
+                                        case "format" -> "serializeObject";
+                                        // Logger.setFilter may change a shared logger.
+                                        case "filter" -> "restarted";
                                         case "fingerprint" -> "hashCode";
                                         default -> "readInput";
                                     });
