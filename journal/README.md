@@ -138,6 +138,7 @@ of its day; the [manual](../README.md#documentation) describes today's. [`bugs`]
 - [First contact with new jobs](first-contact.md)
 - [The wide night on 7 + 90 and 70 + 900 machines](full-size-run.md)
 - [Where the time goes on 70 + 422 machines](full-size-table.md)
+- [Figures that newer runs have replaced](earlier-figures.md)
 - [Where the time goes after the speed work](table-after-speed-work.md)
 - [The figures of the first release](first-release-figures.md)
 - [Measurements against the third release](third-release-figures.md), with the figures of the second
