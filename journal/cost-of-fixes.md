@@ -44,6 +44,20 @@ The runs of 87.5 and 96.2 s waited for the host's CPU. f63af44a precedes the str
 The median is 1.03 times as long. The research team's jobs now stay inside, for the word `bmi` in a header constant. This night is
 small, so it does not show what that costs when the trusted pool is the bottleneck.
 
+### With the speed work and the fixes of reloads
+
+200,000 rows, three alternating cold nights of each commit. The warm nights ran once. All 20 nights were exact.
+
+| Commit | Makespan, s | Trusted CPU, s | Ingest, s | Warm `trusted`, `auto`, s | Wait for the host's CPU, s |
+|---|---|---|---|---|---|
+| bbf7751b | 80.1, 80.8, 86.6 | 206, 210, 227 | 50.5, 49.2, 50.4 | 47.3, 37.6 | 1, 9, 7 |
+| b5910177 | 81.5, 79.8, 78.1 | 207, 196, 198 | 54.2, 55.8, 50.9 | 48.8, 43.3 | 8, 12, 2 |
+| 57504d1b | 87.9, 119.5, 107.7 | 222, 334, 288 | 59.3, 60.2, 77.7 | 53.3, 42.5 | 11, 77, 153 |
+| dba10cdf | 101.6, 114.7, 79.6 | 254, 326, 232 | 54.8, 69.8, 53.3 | 74.1, 61.6 | 243, 105, 101 |
+
+The second pair ran on a contended host, and shows neither a gain nor a loss. The compiler's options changed between b5910177 and dba10cdf, and a loss in warm nights is not excluded.
+No reload was timed.
+
 ## Labeling
 
 A tester timed one `ingest --dry-run` of each input on an overloaded machine, in CPU seconds, before and after the rules for
